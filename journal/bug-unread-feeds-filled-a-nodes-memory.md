@@ -9,4 +9,4 @@ The owner knows a window's size before it fetches the rows. It now takes room fi
 Refusing all that is over a share would stop a feed for good at a large transaction. So each node also holds one window of any size. Other streams get 53200, and their slots stay where they were.
 A slow consumer can so keep other merchants' oversized transactions waiting, but no others. The fleet's feed is counted and never refused, as before.
 
-The test is `consumers_that_do_not_read_hold_one_large_window_and_the_rest_are_refused`.
+The test is `consumers_that_do_not_read_are_refused_beyond_their_share_and_lose_nothing`.

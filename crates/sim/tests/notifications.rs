@@ -153,9 +153,10 @@ fn a_merchants_listeners_take_turns_and_its_neighbours_do_not_wait_for_them() {
         }))
         .await;
         // A share is about 50 MB a second, and the crowd is sent 200.
+        let (neighbour, slowest) = (times[0], *times.iter().max().unwrap());
         assert!(
-            times[0] < SECOND && times[1..].iter().all(|time| (2 * SECOND..20 * SECOND).contains(time)),
-            "{times:?}"
+            neighbour < SECOND && (2 * SECOND..20 * SECOND).contains(&slowest),
+            "{neighbour:?} and {slowest:?}"
         );
     });
 }

@@ -329,3 +329,29 @@ async fn what_the_source_has_accepted_is_applied() -> Result<()> {
     cut_over(run).await.exits(0).says("250002 rows equal");
     Ok(())
 }
+
+#[tokio::test]
+async fn changes_that_a_new_snapshot_had_are_not_counted_as_late() -> Result<()> {
+    let both = Move::start().await?;
+    both.there("CREATE SCHEMA m1 CREATE TABLE t (id serial PRIMARY KEY)").await?;
+    both.follow(FOLLOW).await.kill().await;
+    both.there("INSERT INTO m1.t DEFAULT VALUES").await?;
+    both.here("postgres", "DROP DATABASE m1").await?;
+    cut_over(both.follow(FOLLOW).await).await.exits(0).says("1 rows equal");
+    Ok(())
+}
+
+/// So it is on a cluster that has been restored from a backup.
+#[tokio::test]
+async fn a_slot_that_is_ahead_of_the_cluster_is_not_followed() -> Result<()> {
+    let both = Move::start().await?;
+    both.there("CREATE SCHEMA m1 CREATE TABLE t (id serial PRIMARY KEY)").await?;
+    both.follow(FOLLOW).await.kill().await;
+    both.there("INSERT INTO m1.t DEFAULT VALUES").await?;
+    let advance =
+        "SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) FROM pg_replication_slots";
+    eventually("the slot is free", async || Ok(both.there(advance).await.is_ok())).await?;
+    cut_over(both.follow(FOLLOW).await).await.exits(0).says("1 rows equal");
+    assert_eq!(both.there(LEFT_AT_SOURCE).await?, "0,0");
+    Ok(())
+}

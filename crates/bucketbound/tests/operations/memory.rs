@@ -8,9 +8,10 @@ use std::{
 use anyhow::Result;
 use futures::future::try_join_all;
 use lab::{
-    client::{Connection, Login},
+    client::{Connection, Consumer, Event, Login},
     cluster::{Cluster, Options},
 };
+use tokio::net::TcpStream;
 
 use crate::support::*;
 
@@ -290,5 +291,51 @@ async fn the_sorts_of_waiting_cursors_do_not_add_up_on_disk() -> Result<()> {
     }
     eventually("only one sort is kept", async || Ok((30..120).contains(&megabytes_held()?))).await?;
     assert_eq!(client.query("MOVE 998 IN a; FETCH 1 FROM a").await?[1].rows[0].text(0), Some("1000"));
+    Ok(())
+}
+
+/// The transaction has 32 MB of rows. Four such windows fit a database's share of the pool, and one more the spare room.
+#[tokio::test]
+async fn consumers_that_do_not_read_are_refused_beyond_their_share_and_lose_nothing() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 2, &["--memory=512MiB"])).await?;
+    insist(&mut connect(&cluster, 0).await?, "CREATE DATABASE m; CREATE TABLE m.t (pad text)").await?;
+    let login = Login { user: "postgres".into(), database: "m".into(), password: None };
+    let client = &mut Connection::open(TcpStream::connect(cluster.node(0).sql).await?, &login).await?;
+    insist(client, "CREATE PUBLICATION feed FOR TABLE t").await?;
+    let slots = ["a", "b", "c", "d", "e", "f"];
+    for slot in slots {
+        client.query(&format!("SELECT pg_create_logical_replication_slot('{slot}', 'pgoutput')")).await?;
+    }
+    client.query("INSERT INTO t SELECT repeat('x', 10000) FROM generate_series(1, 3200)").await?;
+    for node in 0..2 {
+        // Says whether it is refused, and reads nothing.
+        let start = async |slot| {
+            let socket = TcpStream::connect(cluster.node(node).sql).await?.into_std()?;
+            let consumer =
+                Consumer::start(TcpStream::from_std(socket.try_clone()?)?, &login, slot, "feed", 0).await?;
+            let mut head = [0; 4096];
+            eventually("it is answered", async || {
+                Ok(socket.peek(&mut head).is_ok_and(|bytes| bytes == head.len())
+                    || head.windows(5).any(|it| it == b"53200"))
+            })
+            .await?;
+            anyhow::Ok((consumer, head.windows(5).any(|it| it == b"53200")))
+        };
+        let mut consumers = Vec::new();
+        for slot in slots {
+            consumers.push(start(slot).await?);
+        }
+        assert_eq!(
+            Vec::from_iter(consumers.drain(..).map(|it| it.1)),
+            slots.map(|slot| slot == "f"),
+            "at node {node}"
+        );
+        let active = "SELECT 1 FROM pg_replication_slots WHERE active";
+        eventually("they have gone", async || Ok(client.query(active).await?[0].rows.is_empty())).await?;
+        let event = start("f").await?.0.next().await?;
+        assert!(matches!(event, Event::Transaction { changes, .. } if changes.len() == 3200));
+        eventually("it has gone", async || Ok(client.query(active).await?[0].rows.is_empty())).await?;
+    }
     Ok(())
 }

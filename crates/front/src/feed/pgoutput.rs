@@ -88,6 +88,11 @@ impl Encoder {
         Ok(has_changed)
     }
 
+    /// The names of the publications that it is for, as one text.
+    pub fn publications(&self) -> String {
+        format!("{:?}", self.wanted.names)
+    }
+
     pub fn scope(&self) -> Scope {
         self.wanted.scope()
     }

@@ -24,7 +24,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 /// Each database has names of its own, since every merchant's consumer will choose the same one.
 const TABLE: &str = "CREATE TABLE IF NOT EXISTS slots (database text, name text, identity numeric NOT NULL, \
     role text NOT NULL, is_temporary boolean NOT NULL, process bigint, confirmed numeric NOT NULL, PRIMARY KEY (database, name))";
-const ROLE_KEY: &str = "ALTER TABLE slots ADD COLUMN IF NOT EXISTS role_key numeric";
+const LATER_COLUMNS: &str =
+    "ALTER TABLE slots ADD COLUMN IF NOT EXISTS role_key numeric, ADD COLUMN IF NOT EXISTS quiet text";
 
 pub struct Slot {
     pub listed: ListedSlot,
@@ -34,6 +35,33 @@ pub struct Slot {
     pub role: String,
     /// Tells that role from its namesakes. A slot of format 12 has none until its role next takes it.
     pub role_key: Option<u64>,
+    pub quiet: Option<Quiet>,
+}
+
+/// A stretch in which a stream has found nothing to send. Positions count time, and Debezium confirms only those of changes.
+/// Without this, its slot would be lost whenever its merchant had written nothing for as long as the retention.
+#[derive(Clone, PartialEq)]
+pub struct Quiet {
+    /// A consumer that asks for what follows this has had every change before the stretch.
+    pub since: Lsn,
+    pub through: Lsn,
+    /// The names that the stream asked for.
+    pub publications: String,
+}
+
+impl Quiet {
+    fn parse(text: &str) -> Option<Self> {
+        let [since, through, publications] = Vec::from_iter(text.splitn(3, ' '))[..] else { return None };
+        Some(Self {
+            since: since.parse().ok()?,
+            through: through.parse().ok()?,
+            publications: publications.into(),
+        })
+    }
+
+    fn spell(&self) -> String {
+        format!("{} {} {}", self.since, self.through, self.publications)
+    }
 }
 
 fn routed(effect: Effect, template: &str, parameters: &[&str]) -> Routed {
@@ -80,17 +108,19 @@ pub async fn list(backend: &mut impl Backend, database: Option<&str>) -> Result<
         Some(database) => routed(Effect::Read, "SELECT * FROM slots WHERE database = $1", &[database]),
         None => routed(Effect::Read, "SELECT * FROM slots", &[]),
     };
-    let slot = |[database, name, identity, role, is_temporary, process, confirmed, role_key]: [String; 8]| {
-        let (is_temporary, process, confirmed) =
-            (is_temporary == "t", process.parse().ok(), Lsn(confirmed.parse().unwrap_or(0)));
-        let listed = ListedSlot { database, name, is_temporary, process, confirmed, is_lost: false };
-        Slot {
-            listed,
-            identity: DatabaseId(identity.parse().unwrap_or(0)),
-            role,
-            role_key: role_key.parse().ok(),
-        }
-    };
+    let slot =
+        |[database, name, identity, role, is_temporary, process, confirmed, role_key, quiet]: [String; 9]| {
+            let (is_temporary, process, confirmed) =
+                (is_temporary == "t", process.parse().ok(), Lsn(confirmed.parse().unwrap_or(0)));
+            let listed = ListedSlot { database, name, is_temporary, process, confirmed, is_lost: false };
+            Slot {
+                listed,
+                identity: DatabaseId(identity.parse().unwrap_or(0)),
+                role,
+                role_key: role_key.parse().ok(),
+                quiet: Quiet::parse(&quiet),
+            }
+        };
     Ok(run(backend, vec![query]).await?.iter().flat_map(rows).map(slot).collect())
 }
 
@@ -109,7 +139,7 @@ impl Slot {
             vec![
                 routed(Effect::CreateDatabase, &format!("CREATE SCHEMA IF NOT EXISTS {SLOTS_DATABASE}"), &[]),
                 routed(Effect::Write, TABLE, &[]),
-                routed(Effect::Write, ROLE_KEY, &[]),
+                routed(Effect::Write, LATER_COLUMNS, &[]),
                 routed(
                     Effect::Write,
                     insert,
@@ -120,12 +150,12 @@ impl Slot {
         Ok(see_through(host, backend, false, write).await?.is_some_and(|answer| answer.count > 0))
     }
 
-    /// Gives it its role's key, if it has none.
+    /// Brings a slot of format 12 up to date, as far as this role can.
     pub async fn adopt(&self, backend: &mut impl Backend, role: &Role) -> Result<()> {
-        if self.role_key.is_none() && self.is_made_by(role) {
+        if self.role_key.is_none() {
             let update = "UPDATE slots SET role_key = $2 WHERE role = $1 AND role_key IS NULL";
-            let update = routed(Effect::Write, update, &[&self.role, &role.key().to_string()]);
-            run(backend, vec![routed(Effect::Write, ROLE_KEY, &[]), update]).await?;
+            let update = routed(Effect::Write, update, &[&role.name, &role.key().to_string()]);
+            run(backend, vec![routed(Effect::Write, LATER_COLUMNS, &[]), update]).await?;
         }
         Ok(())
     }
@@ -138,16 +168,17 @@ impl Slot {
         process: Option<u32>,
     ) -> Result<bool> {
         let ListedSlot { database, name, is_temporary, confirmed, .. } = &self.listed;
-        let update = "UPDATE slots SET process = nullif($4::bigint, -1), is_temporary = $5, confirmed = greatest(confirmed, $6) \
-            WHERE database = $1 AND name = $2 AND coalesce(process, -1) IN ($3, $7) RETURNING confirmed";
+        let update = "UPDATE slots SET process = nullif($4::bigint, -1), is_temporary = $5, confirmed = greatest(confirmed, $6), \
+            quiet = $8 WHERE database = $1 AND name = $2 AND coalesce(process, -1) IN ($3, $7) RETURNING confirmed";
         let [old, new] = [self.listed.process, process].map(spell);
         let (is_temporary, confirmed) = (is_temporary.to_string(), confirmed.0.to_string());
+        let quiet = self.quiet.as_ref().map(Quiet::spell).unwrap_or_default();
         let write = |is_again| {
             let or_else = if is_again { &new } else { &old };
             vec![routed(
                 Effect::Write,
                 update,
-                &[database, name, &old, &new, &is_temporary, &confirmed, or_else],
+                &[database, name, &old, &new, &is_temporary, &confirmed, or_else, &quiet],
             )]
         };
         let stored = see_through(host, backend, process.is_none(), write).await?;

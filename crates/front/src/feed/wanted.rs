@@ -16,7 +16,7 @@ use super::Scope;
 pub struct Wanted {
     /// The database that the consumer connected to.
     pub own: Arc<str>,
-    names: Vec<String>,
+    pub names: Vec<String>,
     /// The publications that have those names now.
     named: Vec<Publication>,
     of_fleet: Vec<OfFleet>,

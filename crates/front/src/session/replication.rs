@@ -15,7 +15,10 @@ use values::{Result, SqlError, SqlState, Type, Value, fail};
 use super::{Origin, Session, TEXT, transaction::Status};
 use crate::{
     Backend, Feed, Window,
-    feed::{pgoutput::Encoder, slots::Slot},
+    feed::{
+        pgoutput::Encoder,
+        slots::{Quiet, Slot},
+    },
     link::{Closed, Link},
     room::Room,
     wire::Frame,
@@ -27,7 +30,7 @@ const TURN_BYTES: usize = 128 << 10;
 const SILENCE: Duration = Duration::from_secs(60);
 /// How often a stream looks at its rights and its consumer, and stores a position that has passed a transaction.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// The same for a position that has only kept up with the time, and for a sign of life.
+/// The same for a position or a [quiet](Quiet) stretch that has only kept up with the time, and for a sign of life.
 const IDLE_EVERY: Duration = Duration::from_secs(10);
 const MAX_FETCHED_BYTES: usize = 32 << 20;
 
@@ -49,6 +52,10 @@ pub struct Stream {
     sent: Lsn,
     /// The end of the last transaction that it has been sent.
     last_end: Lsn,
+    /// See [`Quiet::since`].
+    quiet_since: Lsn,
+    /// The ends of the last two transactions. Debezium leaves the last unconfirmed, and a consumer that leaves more is behind.
+    last_ends: [Lsn; 2],
     stored: (Lsn, Instant),
     heard_at: Instant,
     spoke_at: Instant,
@@ -154,21 +161,29 @@ impl<B: Backend> Session<'_, B> {
 
     async fn open_stream(&mut self, slot: &str, from: Lsn, options: &[(String, String)]) -> Result<Stream> {
         let (mut encoder, mut slot) = (Encoder::new(&self.own, options)?, self.take_slot(slot, false).await?);
-        let checked = async {
-            // Otherwise it reads from the slot's own position, and so finds out.
-            if from > slot.listed.confirmed {
-                self.check_not_lost(&slot).await?;
-            }
-            self.heed_publications(&mut encoder).await
-        };
-        if let Err(error) = checked.await {
-            return self.let_go_of_slot(&mut slot).await.and(Err(error));
-        }
         let (confirmed, host) = (slot.listed.confirmed, &self.front.host);
+        let asked = from.max(confirmed);
+        let quiet =
+            slot.quiet.clone().filter(|it| it.since <= asked && it.publications == encoder.publications());
+        let checked = async {
+            self.heed_publications(&mut encoder).await?;
+            // A read from the slot's own position finds out by itself if that is lost.
+            if asked == confirmed && quiet.is_none() {
+                Ok(asked)
+            } else {
+                self.resumption(&slot, asked, quiet.as_ref()).await
+            }
+        };
+        let from = match checked.await {
+            Ok(from) => from,
+            Err(error) => return self.let_go_of_slot(&mut slot).await.and(Err(error)),
+        };
         Ok(Stream {
             slot,
             encoder,
-            from: from.max(confirmed),
+            from,
+            quiet_since: quiet.filter(|it| asked <= it.through).map_or(asked, |it| it.since),
+            last_ends: Default::default(),
             sent: confirmed,
             last_end: confirmed,
             stored: (confirmed, host.now()),
@@ -281,6 +296,10 @@ impl<B: Backend> Session<'_, B> {
             }
             let end = Lsn::after(window.through);
             (stream.from, stream.sent) = (stream.from.max(end), stream.sent.max(end));
+            if stream.slot.listed.confirmed >= stream.last_ends[0] {
+                let (since, publications) = (stream.quiet_since, stream.encoder.publications());
+                stream.slot.quiet = Some(Quiet { since, through: stream.from, publications });
+            }
             stream.room.insist(stream.encoder.size_in_bytes());
             self.keep_alive(stream);
         }
@@ -290,6 +309,12 @@ impl<B: Backend> Session<'_, B> {
         let (mut budget, now, replies) =
             (TURN_BYTES, Lsn::after(self.now() as u64).time(), &mut self.replies);
         let mut sink = |at: Lsn, _, parts: [&[u8]; 2]| {
+            match parts[0][0] {
+                // Rows' positions may reach back before those that the consumer had already.
+                b'B' => stream.quiet_since = stream.quiet_since.max(stream.sent.max(stream.last_end).next()),
+                b'C' => stream.last_ends = [stream.last_ends[1], at],
+                _ => stream.quiet_since = stream.quiet_since.max(at),
+            }
             stream.last_end = stream.last_end.max(at);
             replies.copy_data(|body| {
                 body.push(b'w');
@@ -331,7 +356,7 @@ impl<B: Backend> Session<'_, B> {
             }
             self.check_stream_rights(stream).await?;
             let (confirmed, (stored, stored_at)) = (stream.slot.listed.confirmed, stream.stored);
-            if confirmed > stored && (stream.last_end > stored || host.now() - stored_at > IDLE_EVERY) {
+            if confirmed.min(stream.last_end) > stored || host.now() - stored_at > IDLE_EVERY {
                 match self.store_slot(&mut stream.slot, Some(self.seat.process)).await {
                     Err(error) if error.state == SqlState::OBJECT_IN_USE => return Err(error.into()),
                     // At worst the consumer is sent some transactions again.

@@ -15,8 +15,8 @@ use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, Value, fail};
 
 use super::Session;
 use crate::{
-    Backend, Inquiry, Scope,
-    feed::slots::{self, Slot},
+    Backend, Inquiry, Scope, Transaction,
+    feed::slots::{self, Quiet, Slot},
     slot_is_lost,
     wire::Severity,
 };
@@ -26,9 +26,9 @@ const MAX_SLOTS: usize = 100;
 /// A session whose consumer has just hung up needs a commit to let go of its slot.
 const WAIT_FOR_HOLDER: Duration = Duration::from_secs(2);
 
-/// Given what [`Feed::oldest`](crate::Feed::oldest) says.
-fn is_lost(slot: &ListedSlot, (oldest, oldest_of_fleet): (u64, u64)) -> bool {
-    slot.confirmed.passed_stamp() < if slot.database == ALWAYS_THERE { oldest_of_fleet } else { oldest }
+/// Whether the changes after a position are gone, given what [`Feed::oldest`](crate::Feed::oldest) says.
+fn is_gone(position: Lsn, slot: &Slot, (oldest, oldest_of_fleet): (u64, u64)) -> bool {
+    position.passed_stamp() < if slot.listed.database == ALWAYS_THERE { oldest_of_fleet } else { oldest }
 }
 
 impl<B: Backend> Session<'_, B> {
@@ -131,7 +131,8 @@ impl<B: Backend> Session<'_, B> {
             is_lost: false,
         };
         let role = &self.access.role;
-        let mut slot = Slot { listed, identity, role: role.name.to_string(), role_key: Some(role.key()) };
+        let mut slot =
+            Slot { listed, identity, role: role.name.to_string(), role_key: Some(role.key()), quiet: None };
         self.replication.may_hold_slots = true;
         if !slot.insert(&self.front.host, &mut self.backend).await? {
             fail!(DUPLICATE_OBJECT, "replication slot \"{name}\" already exists");
@@ -183,13 +184,16 @@ impl<B: Backend> Session<'_, B> {
         }
     }
 
-    /// A consumer may be ahead of a lost slot, as after a restore. It then has changes that the database lacks.
-    pub(super) async fn check_not_lost(&mut self, slot: &Slot) -> Result<()> {
+    /// Where to read on for a consumer that has all before `from`, unless the slot is lost. A consumer may be ahead of a lost slot,
+    /// as after a restore. It then has changes that the database lacks.
+    pub(super) async fn resumption(&mut self, slot: &Slot, from: Lsn, quiet: Option<&Quiet>) -> Result<Lsn> {
         let mut feed = self.backend.feed()?;
-        if is_lost(&slot.listed, self.unless_stopped(feed.oldest()).await?) {
-            return Err(slot_is_lost("Its position is before the history that is kept."));
-        }
-        Ok(())
+        let oldest = self.unless_stopped(feed.oldest()).await?;
+        let mut places = [slot.listed.confirmed].into_iter().chain(quiet.map(|it| it.through));
+        let place = places.find(|&it| !is_gone(it, slot, oldest));
+        place
+            .map(|it| it.max(from))
+            .ok_or_else(|| slot_is_lost("Its position is before the history that is kept."))
     }
 
     /// Stores its position, and makes `holder` its holder.
@@ -247,10 +251,12 @@ impl<B: Backend> Session<'_, B> {
         }
         let ((living, _), mut feed) = (self.living_holders(&all).await, self.backend.feed()?);
         let oldest = self.unless_stopped(feed.oldest()).await?;
-        let show = |Slot { listed, .. }| ListedSlot {
-            process: listed.process.filter(|holder| living.contains(holder)),
-            is_lost: is_lost(&listed, oldest),
-            ..listed
+        let show = |slot: Slot| {
+            let furthest =
+                slot.quiet.as_ref().map(|it| it.through).unwrap_or_default().max(slot.listed.confirmed);
+            let (process, is_lost) =
+                (slot.listed.process.filter(|it| living.contains(it)), is_gone(furthest, &slot, oldest));
+            ListedSlot { process, is_lost, ..slot.listed }
         };
         let listed = all.into_iter().filter(|slot| slot.listed.confirmed > Lsn(0)).map(show);
         Ok(Slots {
@@ -315,15 +321,21 @@ impl<B: Backend> Session<'_, B> {
         }
         let named = |slot: &str, at: Lsn| vec![vec![slot.into(), at.into()]];
         Ok(match call {
-            SlotCall::Present => vec![vec![self.present_position().await?.into()]],
+            SlotCall::Present => {
+                let position = self.present_position().await?;
+                self.read_on_from_the_present().await?;
+                vec![vec![position.into()]]
+            }
             SlotCall::Create { slot, plugin, is_temporary } => {
-                named(slot, self.create_slot(slot, plugin, *is_temporary).await?)
+                let position = self.create_slot(slot, plugin, *is_temporary).await?;
+                self.read_on_from_the_present().await?;
+                named(slot, position)
             }
             SlotCall::Drop(slot) => self.drop_slot(slot, false).await.map(|()| Vec::new())?,
             SlotCall::Advance(name, to) => {
                 let (to, mut slot) =
                     (self.present_position().await?.min(*to), self.take_slot(name, false).await?);
-                if let Err(error) = self.check_not_lost(&slot).await {
+                if let Err(error) = self.resumption(&slot, to, slot.quiet.as_ref()).await {
                     return self.let_go_of_slot(&mut slot).await.and(Err(error));
                 }
                 let least = std::mem::replace(&mut slot.listed.confirmed, to);
@@ -337,6 +349,23 @@ impl<B: Backend> Session<'_, B> {
                 self.fetch_changes(slot, options, (*up_to, *most), *confirms).await?
             }
         })
+    }
+
+    /// For a transaction that is about to be told a position. Its client may copy the tables next and then
+    /// follow the feed from there, as Debezium does. So its later reads must have every commit before that position.
+    async fn read_on_from_the_present(&mut self) -> Result<()> {
+        if !self.is_in_block() || self.as_of().is_some() {
+            return Ok(());
+        }
+        if self.sees_schemas() {
+            // This waits for the commits that are stamped already, and that a read would not see until they were stored.
+            let mut feed = self.backend.feed()?;
+            self.unless_stopped(feed.begin(Scope::Database(self.own.clone()))).await?;
+        }
+        if let Some(transaction) = &mut self.block.interactive {
+            transaction.catch_up(&self.cancel).boxed().await;
+        }
+        Ok(())
     }
 
     /// It is after every commit that has been acknowledged.

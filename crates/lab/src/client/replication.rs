@@ -21,6 +21,7 @@ pub struct Change {
     pub kind: char,
     /// The new row, or else the old one's key.
     pub row: Vec<Option<String>>,
+    pub position: u64,
 }
 
 #[derive(Debug)]
@@ -123,7 +124,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Consumer<S> {
             let row = row
                 .iter()
                 .map(|field| if let Field::Text(text) = field { Some((*text).into()) } else { None });
-            self.changes.push(Change { table, kind, row: row.collect() });
+            self.changes.push(Change { table, kind, row: row.collect(), position: (&data[1..]).get_u64() });
         }
         Ok(None)
     }

@@ -9,13 +9,23 @@ use std::{sync::Arc, time::Duration};
 
 use bucket::envelope::Corrupt;
 use host::Host;
+use pages::Image;
 use parking_lot::Mutex;
+use protocol::Clock;
 
 use super::open::Shards;
 use crate::shared::{Context, Shared};
 
 /// Nobody waits for a node to stop capturing, so it may learn of that only in passing.
 const LOOK_EVERY: Duration = Duration::from_secs(60);
+
+/// Before a change is stamped, and under its shard's lock. Its rows take the positions just before its commit's, and those count
+/// time. A clock that is ahead of the wall moves by only a microsecond for each stamp, which may leave too few.
+pub fn leave_positions_for_rows(clock: &Clock, image: &Image) {
+    if let Some(rows) = sql::Owed::of(image).and_then(|owed| owed.rows.as_ref()) {
+        clock.observe(clock.latest().plus(rows.time_for_positions()));
+    }
+}
 
 pub struct Capture {
     shared: Arc<Shared>,

@@ -74,6 +74,9 @@ impl Writer {
         if prepare.is_none() {
             shard.state.lock().check_damage(&image, &delta)?;
         }
+        if stamp.is_none() {
+            super::capture::leave_positions_for_rows(&self.shared.clock, &image);
+        }
         let notified = Owed::of(&image)
             .and_then(|owed| Some((DatabaseId::of(&image), owed.notifications.as_ref()?.to_vec())));
         let image = if image.note().is_some() { image.with_note(None) } else { image };

@@ -126,6 +126,7 @@ impl Participant {
         };
         if let Some(change) = &executed.change {
             shard.state.lock().check_damage(&change.image, &change.delta)?;
+            crate::shard::capture::leave_positions_for_rows(&self.clock, &change.image);
         }
         lock.set_rank(place.rank);
         lock.expect_stamp_above(self.clock.latest());

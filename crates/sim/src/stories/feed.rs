@@ -213,7 +213,7 @@ impl<'a> Replica<'a> {
 
     fn apply(&mut self, changes: Vec<Change>, end: u64) -> Step {
         let mut transactions = BTreeSet::new();
-        for Change { table, kind, row } in changes {
+        for Change { table, kind, row, .. } in changes {
             let database = if self.scope == FLEET { &table.schema } else { self.scope };
             let (key, row) =
                 keyed(database, &table.name, row.into_iter().map(Option::unwrap_or_default).collect());

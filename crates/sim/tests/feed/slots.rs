@@ -159,42 +159,99 @@ fn a_lost_slot_stays_lost_for_a_consumer_that_is_ahead_of_it() {
     });
 }
 
-/// The transaction is larger than any share of a node's pool.
+/// As Debezium does, it confirms only the transaction before its last, and asks for what follows its last row.
 #[test]
-fn consumers_that_do_not_read_hold_one_large_window_and_the_rest_are_refused() {
-    on_the_first_of(2, 100 * SECOND, async |cluster| {
-        cluster.join(1).await;
+fn a_slot_is_not_lost_while_its_consumer_has_every_change() {
+    on_one_node(5 * SECOND, async |cluster| {
         let shop = async |sql: &str| ask_as(cluster, "postgres", "shop", sql).await;
-        assert_eq!(shop("CREATE TABLE notes (note text); CREATE PUBLICATION feed FOR TABLE notes").await, "");
-        let slots = ["a", "b", "c", "d", "e", "f"];
-        for slot in slots {
-            assert_eq!(shop(&CREATE.replace("'slot'", &format!("'{slot}'"))).await, slot);
-        }
+        assert_eq!(ask(cluster, "ALTER SYSTEM SET bucketbound.retention = '30s'").await, "");
         assert_eq!(
-            shop("INSERT INTO notes SELECT repeat('x', 10000) FROM generate_series(1, 1500)").await,
-            ""
+            [ask(cluster, PUBLISH).await, shop("CREATE PUBLICATION other").await, shop(CREATE).await],
+            ["", "", "slot"]
         );
         let login = Login { user: "postgres".into(), database: "shop".into(), password: None };
-        for node in 0..2 {
-            let start = async |slot| {
-                Consumer::start(cluster.connect(node).unwrap(), &login, slot, "feed", 0).await.unwrap()
-            };
-            let mut consumers = join_all(slots.map(start)).await;
-            cluster.sleep(10 * SECOND).await;
-            let mut refused = Vec::new();
-            for (slot, consumer) in slots.into_iter().zip(&mut consumers) {
-                if let Err(failure) = consumer.next().await {
-                    assert_eq!(failure.code(), Some("53200"));
-                    refused.push(slot);
-                }
+        let start = async |name, from| {
+            Consumer::start(cluster.connect(0).unwrap(), &login, "slot", name, from).await.unwrap()
+        };
+        let (mut last_row, mut last_end, mut confirmed) = (0, 0, 0);
+        for payments in [2, 0, 1] {
+            for _ in 0..payments {
+                assert_eq!(shop("INSERT INTO balance VALUES (1), (2)").await, "");
             }
-            assert!((4..6).contains(&refused.len()), "node {node} refused {refused:?}");
-            let Ok(Event::Transaction { changes, .. }) = start(refused[0]).await.next().await else {
-                panic!("it is stuck")
-            };
-            assert_eq!(changes.len(), 1500);
-            drop(consumers);
-            cluster.sleep(SECOND).await;
+            let (mut consumer, began, mut got) = (start("feed", last_row).await, cluster.world.now(), 0);
+            while cluster.world.now() - began < 70 * SECOND {
+                if let Event::Transaction { changes, end, .. } = consumer.next().await.unwrap() {
+                    (last_row, confirmed, last_end, got) = (changes[1].position, last_end, end, got + 1);
+                }
+                consumer.confirm(confirmed).await.unwrap();
+            }
+            assert_eq!(
+                (got, &*shop("SELECT wal_status FROM pg_replication_slots").await),
+                (payments, "reserved")
+            );
+        }
+        for (name, from) in [("feed", 0), ("feed", last_row - 1), ("other", last_row)] {
+            assert_eq!(
+                start(name, from).await.next().await.unwrap_err().code(),
+                Some("55000"),
+                "{name} from {from}"
+            );
+        }
+    });
+}
+
+#[test]
+fn a_transaction_that_is_told_a_position_then_reads_all_that_is_before_it() {
+    on_one_node(100 * SECOND, async |cluster| {
+        let login = Login { user: "postgres".into(), database: "shop".into(), password: None };
+        let mut copier = lab::client::Connection::open(cluster.connect(0).unwrap(), &login).await.unwrap();
+        for (position, count) in [("SELECT pg_current_wal_lsn()", "2"), (CREATE, "3")] {
+            copier.query("BEGIN; SELECT relname FROM pg_class WHERE relname = 'balance'").await.unwrap();
+            assert_eq!(ask(cluster, PAY).await, "");
+            copier.query(position).await.unwrap();
+            let counted = copier.query("SELECT count(*) FROM balance").await.unwrap();
+            copier.query("COMMIT").await.unwrap();
+            assert_eq!(counted[0].rows[0].text(0), Some(count), "{position}");
+        }
+    });
+}
+
+#[test]
+fn a_table_is_described_again_after_its_columns_are_altered() {
+    on_one_node(100 * SECOND, async |cluster| {
+        let shop = async |sql: &str| ask_as(cluster, "postgres", "shop", sql).await;
+        assert_eq!(
+            [ask(cluster, PUBLISH).await, shop(CREATE).await, ask(cluster, PAY).await],
+            ["", "slot", ""]
+        );
+        for change in ["SET NOT NULL", "DROP NOT NULL", "SET DEFAULT 1", "SET DEFAULT 2", "DROP DEFAULT"] {
+            for sql in [&format!("ALTER TABLE shop.balance ALTER cents {change}"), PAY, PAY] {
+                assert_eq!(ask(cluster, sql).await, "");
+            }
+        }
+        assert_eq!(shop(&INSERTS.replace("'I'", "'R'")).await, "6");
+    });
+}
+
+/// While the wall clock is behind, each stamp is only a microsecond after the last.
+#[test]
+fn a_large_transactions_rows_come_after_the_transaction_before_it() {
+    on_one_node(100 * SECOND, async |cluster| {
+        assert_eq!(
+            [ask(cluster, PUBLISH).await, ask_as(cluster, "postgres", "shop", CREATE).await],
+            ["", "slot"]
+        );
+        cluster.process(0, |process| process.jump_clocks(Default::default(), -20_000_000));
+        let many = "INSERT INTO shop.balance SELECT 1 FROM generate_series(1, 50000)";
+        for sql in [PAY, many, &format!("{many}; UPDATE mill.balance SET cents = 0")] {
+            assert_eq!(ask(cluster, sql).await, "");
+        }
+        let (mut consumer, mut ends) = (consume(cluster, "postgres", "shop").await, vec![0]);
+        while ends.len() <= 3 {
+            if let Event::Transaction { changes, end, .. } = consumer.next().await.unwrap() {
+                assert!(changes[0].position > ends[ends.len() - 1], "transaction {} overlaps", ends.len());
+                ends.push(end);
+            }
         }
     });
 }

@@ -2,9 +2,12 @@
 //!
 //! While the whole fleet's changes are followed, every table counts as published.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::SeqCst},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
 };
 
 use bytes::{BufMut, Bytes};
@@ -14,7 +17,10 @@ use catalog::{
 };
 use values::{Env, Result, SqlError, SqlState, Type, Value};
 
-use super::record::{DESCRIPTION, Described, DescribedColumn, Lineage, Record};
+use super::{
+    Lsn,
+    record::{DESCRIPTION, Described, DescribedColumn, Lineage, Record},
+};
 
 /// For one transaction in one database. Its owner, and each reader of the feed, holds them whole.
 const MAX_BYTES: usize = 256 << 20;
@@ -66,6 +72,11 @@ pub struct Captured {
 impl Captured {
     pub fn size_in_bytes(&self) -> usize {
         self.closed_bytes + self.open_block.len()
+    }
+
+    /// How long after its database's last commit this one must be stamped, for each record to have a [position](Lsn) in between.
+    pub fn time_for_positions(&self) -> Duration {
+        Lsn::time_for(self.size_in_bytes() / Record::LEAST_BYTES)
     }
 
     pub fn pieces(&self) -> Vec<Bytes> {
@@ -148,6 +159,9 @@ impl Published {
             ancestors: ancestors.filter(|it| it.schema.is_none()).map(|it| it.name).collect(),
             others: others.map(|it| it.name.clone()).collect(),
             ids,
+            declared: xxhash_rust::xxh3::xxh3_64(
+                &postcard::to_stdvec(&table.columns).expect("plain data serializes"),
+            ),
         };
         let described = Described {
             schema: catalog.stored_name(table.schema, "").schema,

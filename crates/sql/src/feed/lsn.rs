@@ -6,7 +6,7 @@
 //!
 //! They follow from stamps alone, so every node gives a transaction the same. They last until 2071.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, str::FromStr, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use values::{SqlError, Type, Value};
@@ -31,6 +31,11 @@ impl Lsn {
         let first =
             stamp.saturating_sub(MICROSECONDS_FROM_1970_TO_2000).min(u64::MAX / PER_STAMP) * PER_STAMP;
         Self(first + rank as u64 * STEPS + STEPS - 2)
+    }
+
+    /// What so many positions take, beyond the microsecond that is between any two stamps.
+    pub(super) fn time_for(positions: usize) -> Duration {
+        Duration::from_micros((positions as u64 + STEPS) / PER_STAMP)
     }
 
     pub fn next(self) -> Self {

@@ -37,7 +37,7 @@ pub struct Described {
     pub lineage: Lineage,
 }
 
-/// What a reader needs to know a table's publications by other names than they then had for it.
+/// What a reader needs to know a table and its publications by other names than they then had, and to see that it was altered.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Lineage {
     /// The tables in the schema `public` that it was a partition of, at any remove.
@@ -46,6 +46,8 @@ pub struct Lineage {
     pub ids: Vec<Id>,
     /// The names of its database's other publications.
     pub others: Vec<String>,
+    /// A hash of all that is declared of its columns. Debezium looks up NOT NULL and defaults only when a table is described again.
+    pub declared: u64,
 }
 
 impl Lineage {
@@ -106,6 +108,9 @@ pub struct Record<'r> {
 }
 
 impl Record<'_> {
+    /// That of a truncation.
+    pub(super) const LEAST_BYTES: usize = 10;
+
     /// It is also the kind of `pgoutput`'s message.
     pub fn kind(operation: Operation) -> u8 {
         KINDS[operation as usize]

@@ -51,6 +51,11 @@ impl Bookmark {
         })
     }
 
+    /// Moved on, past nothing that was to be applied. It is not stored yet.
+    pub fn at(self, position: u64) -> Self {
+        Self { position, ..self }
+    }
+
     pub fn is_cut(&self) -> bool {
         !self.cut_at.is_empty()
     }
@@ -99,13 +104,23 @@ impl Bookmark {
         )
     }
 
+    /// Stores where its slot begins.
+    pub async fn begin(self, cluster: &Server, position: u64) -> Result<Self> {
+        let Self { home, run, .. } = &self;
+        let update = format!("UPDATE {home}.bookmark SET lsn = {position} WHERE run = '{run}' RETURNING 1");
+        ensure!(!cluster.session(ALWAYS_THERE).query(&update).await?.is_empty(), TAKEN);
+        Ok(self.at(position))
+    }
+
     /// After this, no run writes to the databases.
     pub async fn cut(&mut self, cluster: &Server) -> Result<()> {
         let mut session = cluster.session(ALWAYS_THERE);
         self.cut_at =
             session.query("SET DateStyle = ISO; SELECT now()").await?.first().context("no time")?.exact(0);
-        let (Self { home, run, .. }, now) = (&*self, escape_literal(&self.cut_at));
-        let update = format!("UPDATE {home}.bookmark SET cut_at = {now} WHERE run = '{run}' RETURNING 1");
+        let (Self { home, run, position, .. }, now) = (&*self, escape_literal(&self.cut_at));
+        let update = format!(
+            "UPDATE {home}.bookmark SET cut_at = {now}, lsn = {position} WHERE run = '{run}' RETURNING 1"
+        );
         ensure!(!session.query(&update).await?.is_empty(), TAKEN);
         Ok(())
     }

@@ -86,7 +86,7 @@ pub struct Follower<'a> {
     feed: Option<Feed<'a>>,
     failing_since: Option<Instant>,
     /// There is nothing to apply between the bookmark and here.
-    reached: u64,
+    pub reached: u64,
     pub transactions: u64,
     /// In one batch. Nothing in a statement says how many pages it will write, so only a refusal can tell.
     most_transactions: u64,

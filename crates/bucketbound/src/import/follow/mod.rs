@@ -75,7 +75,9 @@ pub(super) async fn run(import: &Arc<Import>, sources: &[String]) -> Result<()> 
         });
         try_join_all(until_ordered).await?;
         cutover::prepare(import, &mut followers).await?;
-        anyhow::Ok(Vec::from_iter(followers.into_iter().map(|follower| follower.bookmark)))
+        anyhow::Ok(Vec::from_iter(
+            followers.into_iter().map(|follower| follower.bookmark.at(follower.reached)),
+        ))
     };
     let mut bookmarks = follow.await.context("it has not cut over")?;
     try_join_all(bookmarks.iter_mut().map(|bookmark| bookmark.cut(&import.cluster))).await?;

@@ -26,7 +26,9 @@ pub(super) async fn prepare(import: &Import, database: &str) -> Result<(Bookmark
     Stream::open(&import.source, database, &[], None).await?;
 
     let mut bookmark = Bookmark::new(import, database).await?.take(&import.cluster).await?;
-    let exists = is_usable(&source, &bookmark.slot).await?;
+    // A slot is ahead of its bookmark if the cluster has been restored from a backup. It has then forgotten what the cluster lacks.
+    let exists = is_usable(&source, &bookmark.slot).await?
+        && (bookmark.position == 0 || confirmed(&source, &bookmark.slot).await? <= bookmark.position);
     if !exists {
         // A new slot must have a new name, or databases that relied on the old one would seem to have missed nothing.
         remove(import, &bookmark).await?;
@@ -39,6 +41,10 @@ pub(super) async fn prepare(import: &Import, database: &str) -> Result<(Bookmark
         source
             .query(&format!("SELECT pg_create_logical_replication_slot('{}', 'pgoutput')", bookmark.slot))
             .await?;
+    }
+    if bookmark.position == 0 {
+        let position = confirmed(&source, &bookmark.slot).await?;
+        bookmark = bookmark.begin(&import.cluster, position).await?;
     }
     // A commit is in the log a moment before snapshots see it, or much longer if it waits for a standby.
     let newest = value(&source, "SELECT txid_current()").await?;
@@ -99,6 +105,10 @@ pub async fn is_usable(source: &Connection<'_>, slot: &str) -> Result<bool> {
     let select =
         format!("SELECT {} AND wal_status <> 'lost' AND confirmed_flush_lsn IS NOT NULL", row_of(slot));
     Ok(!source.query(&select).await?.is_empty())
+}
+
+async fn confirmed(source: &Connection<'_>, slot: &str) -> Result<u64> {
+    Ok(value(source, &format!("SELECT confirmed_flush_lsn - '0/0' {}", row_of(slot))).await?.parse()?)
 }
 
 /// Ends the connection that is reading the slot.
