@@ -35,7 +35,8 @@ pub struct Slot {
     pub role: String,
     /// Tells that role from its namesakes. A slot of format 12 has none until its role next takes it.
     pub role_key: Option<u64>,
-    pub quiet: Option<Quiet>,
+    /// The last two, in order. A consumer that has been sent a transaction may yet come back without it.
+    pub quiet: Vec<Quiet>,
 }
 
 /// A stretch in which a stream has found nothing to send. Positions count time, and Debezium confirms only those of changes.
@@ -118,7 +119,7 @@ pub async fn list(backend: &mut impl Backend, database: Option<&str>) -> Result<
                 identity: DatabaseId(identity.parse().unwrap_or(0)),
                 role,
                 role_key: role_key.parse().ok(),
-                quiet: Quiet::parse(&quiet),
+                quiet: quiet.lines().filter_map(Quiet::parse).collect(),
             }
         };
     Ok(run(backend, vec![query]).await?.iter().flat_map(rows).map(slot).collect())
@@ -127,6 +128,12 @@ pub async fn list(backend: &mut impl Backend, database: Option<&str>) -> Result<
 impl Slot {
     pub fn is_made_by(&self, role: &Role) -> bool {
         self.role == *role.name && self.role_key.is_none_or(|key| key == role.key())
+    }
+
+    pub fn note_quiet(&mut self, quiet: Quiet) {
+        self.quiet.retain(|it| it.since != quiet.since && it.publications == quiet.publications);
+        self.quiet.insert(self.quiet.partition_point(|it| it.since < quiet.since), quiet);
+        self.quiet.drain(..self.quiet.len().saturating_sub(2));
     }
 
     /// Returns false if its name is taken.
@@ -172,7 +179,7 @@ impl Slot {
             quiet = $8 WHERE database = $1 AND name = $2 AND coalesce(process, -1) IN ($3, $7) RETURNING confirmed";
         let [old, new] = [self.listed.process, process].map(spell);
         let (is_temporary, confirmed) = (is_temporary.to_string(), confirmed.0.to_string());
-        let quiet = self.quiet.as_ref().map(Quiet::spell).unwrap_or_default();
+        let quiet = Vec::from_iter(self.quiet.iter().map(Quiet::spell)).join("\n");
         let write = |is_again| {
             let or_else = if is_again { &new } else { &old };
             vec![routed(

@@ -163,8 +163,11 @@ impl<B: Backend> Session<'_, B> {
         let (mut encoder, mut slot) = (Encoder::new(&self.own, options)?, self.take_slot(slot, false).await?);
         let (confirmed, host) = (slot.listed.confirmed, &self.front.host);
         let asked = from.max(confirmed);
-        let quiet =
-            slot.quiet.clone().filter(|it| it.since <= asked && it.publications == encoder.publications());
+        let quiet = slot
+            .quiet
+            .iter()
+            .rfind(|it| it.since <= asked && it.publications == encoder.publications())
+            .cloned();
         let checked = async {
             self.heed_publications(&mut encoder).await?;
             // A read from the slot's own position finds out by itself if that is lost.
@@ -298,7 +301,7 @@ impl<B: Backend> Session<'_, B> {
             (stream.from, stream.sent) = (stream.from.max(end), stream.sent.max(end));
             if stream.slot.listed.confirmed >= stream.last_ends[0] {
                 let (since, publications) = (stream.quiet_since, stream.encoder.publications());
-                stream.slot.quiet = Some(Quiet { since, through: stream.from, publications });
+                stream.slot.note_quiet(Quiet { since, through: stream.from, publications });
             }
             stream.room.insist(stream.encoder.size_in_bytes());
             self.keep_alive(stream);

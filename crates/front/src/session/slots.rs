@@ -131,8 +131,13 @@ impl<B: Backend> Session<'_, B> {
             is_lost: false,
         };
         let role = &self.access.role;
-        let mut slot =
-            Slot { listed, identity, role: role.name.to_string(), role_key: Some(role.key()), quiet: None };
+        let mut slot = Slot {
+            listed,
+            identity,
+            role: role.name.to_string(),
+            role_key: Some(role.key()),
+            quiet: Vec::new(),
+        };
         self.replication.may_hold_slots = true;
         if !slot.insert(&self.front.host, &mut self.backend).await? {
             fail!(DUPLICATE_OBJECT, "replication slot \"{name}\" already exists");
@@ -253,7 +258,7 @@ impl<B: Backend> Session<'_, B> {
         let oldest = self.unless_stopped(feed.oldest()).await?;
         let show = |slot: Slot| {
             let furthest =
-                slot.quiet.as_ref().map(|it| it.through).unwrap_or_default().max(slot.listed.confirmed);
+                slot.quiet.last().map(|it| it.through).unwrap_or_default().max(slot.listed.confirmed);
             let (process, is_lost) =
                 (slot.listed.process.filter(|it| living.contains(it)), is_gone(furthest, &slot, oldest));
             ListedSlot { process, is_lost, ..slot.listed }
@@ -335,7 +340,7 @@ impl<B: Backend> Session<'_, B> {
             SlotCall::Advance(name, to) => {
                 let (to, mut slot) =
                     (self.present_position().await?.min(*to), self.take_slot(name, false).await?);
-                if let Err(error) = self.resumption(&slot, to, slot.quiet.as_ref()).await {
+                if let Err(error) = self.resumption(&slot, to, slot.quiet.last()).await {
                     return self.let_go_of_slot(&mut slot).await.and(Err(error));
                 }
                 let least = std::mem::replace(&mut slot.listed.confirmed, to);

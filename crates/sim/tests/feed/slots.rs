@@ -178,6 +178,10 @@ fn a_slot_is_not_lost_while_its_consumer_has_every_change() {
             for _ in 0..payments {
                 assert_eq!(shop("INSERT INTO balance VALUES (1), (2)").await, "");
             }
+            // It looks for its place with one stream, and then begins again.
+            let mut scout = start("feed", last_row).await;
+            while !matches!(scout.next().await.unwrap(), Event::Reached(_)) {}
+            drop(scout);
             let (mut consumer, began, mut got) = (start("feed", last_row).await, cluster.world.now(), 0);
             while cluster.world.now() - began < 70 * SECOND {
                 if let Event::Transaction { changes, end, .. } = consumer.next().await.unwrap() {
