@@ -10,7 +10,7 @@ use sql::{
 use values::{Result, SqlState};
 
 use crate::{
-    Backend, Cancel, Ending, Routed,
+    Backend, Cancel, Ending, Routed, may_pass,
     roles::{
         Role,
         store::{rows, statement},
@@ -92,8 +92,8 @@ async fn see_through(
     loop {
         match run(backend, write(doubt.is_some())).await {
             Err(error) if error.state == SqlState::OUTCOME_UNKNOWN => doubt = Some(error),
-            Err(error) if error.state == SqlState::RETRY && doubt.is_some() => {}
-            Err(error) if error.state == SqlState::RETRY && insists && host.now() < gives_up_at => {}
+            Err(error) if may_pass(&error) && (doubt.is_some() || insists && host.now() < gives_up_at) => {}
+            Err(error) => return Err(doubt.unwrap_or(error)),
             known => return known,
         }
         if let Some(doubt) = doubt.take_if(|_| host.now() >= gives_up_at) {

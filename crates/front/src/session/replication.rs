@@ -20,6 +20,7 @@ use crate::{
         slots::{Quiet, Slot},
     },
     link::{Closed, Link},
+    may_pass,
     room::Room,
     wire::Frame,
 };
@@ -222,7 +223,7 @@ impl<B: Backend> Session<'_, B> {
         if self.sees_schemas() || !window.commits.is_empty() {
             match self.heed_publications(&mut stream.encoder).await {
                 Ok(false) => {}
-                Err(error) if ![SqlState::RETRY, SqlState::OUTCOME_UNKNOWN].contains(&error.state) => {
+                Err(error) if !may_pass(&error) => {
                     return Err(error);
                 }
                 _ => return Ok(false),
@@ -249,6 +250,7 @@ impl<B: Backend> Session<'_, B> {
     pub(super) async fn stream_changes(&mut self, link: &mut Link<'_>) -> Result<(), Closed> {
         let (mut feed, mut stream) = *self.replication.stream.take().expect("a stream has been started");
         let Err(end) = self.pump(&mut *feed, &mut stream, link).await;
+        self.backend.begin_request();
         let stored = self.let_go_of_slot(&mut stream.slot).await;
         self.position.origin = Origin::Query;
         let finished = match (end, stored) {
@@ -357,6 +359,8 @@ impl<B: Backend> Session<'_, B> {
             } else if host.now() - stream.spoke_at > IDLE_EVERY {
                 self.keep_alive(stream);
             }
+            // A stream outlasts its node's replacement. Its writes count only while it holds the slot, so none can come too late.
+            self.backend.begin_request();
             self.check_stream_rights(stream).await?;
             let (confirmed, (stored, stored_at)) = (stream.slot.listed.confirmed, stream.stored);
             if confirmed.min(stream.last_end) > stored || host.now() - stored_at > IDLE_EVERY {

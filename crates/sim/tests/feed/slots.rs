@@ -259,3 +259,34 @@ fn a_large_transactions_rows_come_after_the_transaction_before_it() {
         }
     });
 }
+
+#[test]
+fn a_stream_whose_node_was_replaced_stores_its_position_and_lets_go_of_its_slot() {
+    on_the_first_of(3, 100 * SECOND, async |cluster| {
+        cluster.join(1).await;
+        cluster.join(2).await;
+        let shop = async |sql: &str| ask_as(cluster, "postgres", "shop", sql).await;
+        assert_eq!([ask(cluster, PUBLISH).await, shop(CREATE).await], ["", "slot"]);
+        let login = Login { user: "postgres".into(), database: "shop".into(), password: None };
+        let mut consumer =
+            Consumer::start(cluster.connect(1).unwrap(), &login, "slot", "feed", 0).await.unwrap();
+        consumer.next().await.unwrap();
+        cluster.pause(1);
+        cluster.denounce(1);
+        cluster.sleep(5 * SECOND).await;
+        cluster.wake(1);
+        cluster.sleep(5 * SECOND).await;
+        assert_eq!(ask(cluster, PAY).await, "");
+        let end = loop {
+            if let Event::Transaction { end, .. } = consumer.next().await.unwrap() {
+                break end;
+            }
+        };
+        consumer.confirm(end).await.unwrap();
+        cluster.sleep(3 * SECOND).await;
+        assert_eq!(shop("SELECT confirmed_flush_lsn FROM pg_replication_slots").await, Lsn(end).to_string());
+        drop(consumer);
+        cluster.sleep(SECOND).await;
+        assert_eq!(shop(INSERTS).await, "0");
+    });
+}
