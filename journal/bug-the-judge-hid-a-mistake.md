@@ -13,3 +13,4 @@ We had checked the mistakes before the last two changes to the judge, and not af
 The new story at first failed seed 52 of 200 with no mistake. The roles' owner gave way 3.3 s after the revoke, which left two nodes, and each of two counts as half of the cluster.
 The manual allows a revoke 30 s when the roles' owner is lost just after it, so such a run now counts as astray. Counting nodes that are gone against the half would close that gap,
 but would stall every role for a takeover whenever the roles' owner paused soon after a rolling restart.
+The gap has since been [closed in another way](bug-a-revoke-could-take-thirty-seconds.md).

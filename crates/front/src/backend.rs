@@ -238,6 +238,11 @@ pub trait Backend: Send + 'static {
         Err(SqlError::unsupported("logical replication", "This backend keeps no changes."))
     }
 
+    /// `None` if not every node leaves marks. A node then goes by [`Backend::is_in_touch`].
+    fn revocations(&self) -> Option<Box<dyn crate::Revocations>> {
+        None
+    }
+
     /// Whether this node reaches the bucket and at least half of the cluster. A database that does not answer
     /// such a node is out for nearly everyone.
     fn is_in_touch(&self) -> bool {

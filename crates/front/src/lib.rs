@@ -44,6 +44,7 @@ use host::{Debts, Host, TenantThreads};
 pub use listener::{Heard, Interest, Listener};
 pub use lobby::Arrival;
 pub use registry::{Inquiry, Report};
+pub use roles::Revocations;
 pub use roles::{CLUSTER_DATABASE, ROLES_DATABASE, RoleId};
 pub use room::{UNCOUNTED_BYTES, count_answers, no_room, tie_answers};
 pub use tls::Tls;

@@ -92,7 +92,7 @@ impl Audit {
             self.horizon = self.horizon.max(Record::decode(key, body)?.horizon);
             return Ok(true);
         }
-        if key == keys::GROUPS_FOUNDED {
+        if key == keys::GROUPS_FOUNDED || keys::parse_revocation(key).is_some() {
             return envelope::unwrap(key, body).map(|()| true);
         }
         if let Some(DirectoryKey { is_witness, .. }) = DirectoryKey::parse(key) {

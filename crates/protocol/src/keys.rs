@@ -6,6 +6,7 @@
 //! ```text
 //! cluster/format, cluster/key           written by the first node
 //! cluster/retention/<number>            how much of the past is kept; newest first
+//! cluster/revocation/<generation>       the roles had lost some right by this generation; only the last is kept
 //! cluster/backup..., <hash>/backup/...   only in a bucket that backups have gone to
 //! audit/<time>-<random>                 lines of the audit log that standard error did not take; only operators read them
 //! nodes/<incarnation>-at-<node>-<address>   heartbeat; also -gone
@@ -152,6 +153,16 @@ pub(crate) fn retention_number(key: &str) -> Option<u64> {
 /// The page store's keys have a hash and a kind, and then the shard's own prefix.
 pub fn uploader_of(key: &str) -> Option<ShardId> {
     shard_of(key.splitn(3, '/').nth(2)?)
+}
+
+pub const REVOCATIONS: &str = "cluster/revocation/";
+
+pub fn revocation(generation: u64) -> String {
+    format!("{REVOCATIONS}{generation:020}")
+}
+
+pub fn parse_revocation(key: &str) -> Option<u64> {
+    key.strip_prefix(REVOCATIONS)?.parse().ok().filter(|&generation| revocation(generation) == key)
 }
 
 pub fn audit_lines(wall_micros: i64, random: u64) -> String {

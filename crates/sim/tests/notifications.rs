@@ -66,6 +66,18 @@ fn a_role_hears_only_the_databases_that_it_may_read() {
     });
 }
 
+#[test]
+fn a_role_that_may_only_connect_hears_nothing() {
+    on_one_node(60 * SECOND, async |cluster| {
+        let role = "CREATE ROLE clerk LOGIN PASSWORD 'secret';
+            GRANT CONNECT ON DATABASE shop TO clerk; GRANT SELECT ON DATABASE mill TO clerk";
+        assert_eq!(ask(cluster, role).await, "");
+        let mut pooled = listener(cluster, "clerk", "postgres", "outbox").await;
+        notify_everywhere(cluster, "1").await;
+        assert_eq!(heard(cluster, &mut pooled).await, "mill.outbox=1");
+    });
+}
+
 /// The listener is in a transaction from before the first merchant's notification until after its own grant.
 #[test]
 fn a_grant_does_not_reach_the_notifications_of_an_earlier_database_of_that_name() {

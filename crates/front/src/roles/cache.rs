@@ -8,10 +8,10 @@
 //! how idle sessions come to be ended. Rights do not rest on a hint: a role's login, and its requests
 //! once the copy is 4 s old, wait for a real read, which the bucket confirms.
 //!
-//! The exception is an outage of the roles' own database, which must not stop every other. Nothing can be
-//! revoked while that database has no working owner, so open sessions go on with the copy. A node that is
-//! cut off would see the same silence, so this holds only while the node reaches half of its cluster, and
-//! for no longer than a takeover takes.
+//! The exception is an outage of the roles' own database, which must not stop every other. Open sessions then go on
+//! with the copy, for no longer than a takeover takes. But the copy may lack that database's last change, and a node that is
+//! cut off sees the same silence. So a change that takes a right away is acknowledged only once the bucket has a mark of
+//! it, and the copy stands only while the bucket has no later mark.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,6 +22,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::BoxFuture;
 use host::{Host, Instant, Map, TICK};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::{Notify, SetOnce};
@@ -42,6 +43,14 @@ const PATIENCE: Duration = Duration::from_secs(6);
 /// The administrator must be able to log in while the roles cannot be read.
 const ADMINISTRATORS_PATIENCE: Duration = Duration::from_secs(1);
 
+/// Marks in the bucket, each of a generation of the roles by which some right had been taken away.
+pub trait Revocations: Send + Sync {
+    fn mark(&self, generation: u64) -> BoxFuture<'_, ()>;
+
+    /// The last mark, or this generation if none is later.
+    fn last_since(&self, generation: u64) -> BoxFuture<'_, u64>;
+}
+
 pub struct Roles {
     pub(super) host: Host,
     /// This node's default for a statement's memory and scratch space.
@@ -52,6 +61,8 @@ pub struct Roles {
     pub(super) resolved: Mutex<Resolved>,
     pub(super) lenders: RwLock<lenders::Known>,
     wake: Notify,
+    /// The last [mark](Revocations), with when we asked for it. One session asks for all.
+    last_mark: tokio::sync::Mutex<Option<(u64, Instant)>>,
     /// Each change takes the lock that a REVOKE needs, so a role may not make its own without end.
     own_changes: Mutex<Quota<Arc<str>>>,
 
@@ -111,6 +122,7 @@ impl Roles {
             resolved: Mutex::default(),
             lenders: RwLock::default(),
             wake: Notify::new(),
+            last_mark: Default::default(),
             own_changes: Mutex::new(Quota::new(100, Duration::from_secs(1))),
             has_databases: AtomicBool::new(false),
             edition: AtomicU64::new(1),
@@ -181,8 +193,35 @@ impl Roles {
         self.wants_read.store(true, SeqCst);
         let has_caught_up = self.await_round(ROUND_EVERY).await && self.age() < STALE_AFTER;
         let State { is_answering, heard_at, .. } = *self.state.lock();
-        let is_outage = !is_answering && self.host.now() - heard_at < LONGEST_OUTAGE && backend.is_in_touch();
-        if has_caught_up || is_outage { Ok(()) } else { self.confirm().await }
+        let is_outage = !is_answering && self.host.now() - heard_at < LONGEST_OUTAGE;
+        let stands = match backend.revocations() {
+            _ if has_caught_up || !is_outage => has_caught_up,
+            Some(marks) => {
+                self.host.timeout(STALE_AFTER, self.has_every_revocation(&*marks)).await == Some(true)
+            }
+            None => backend.is_in_touch(),
+        };
+        if stands { Ok(()) } else { self.confirm().await }
+    }
+
+    /// Of those that were acknowledged over [`STALE_AFTER`] ago.
+    async fn has_every_revocation(&self, marks: &dyn Revocations) -> bool {
+        let mut last = self.last_mark.lock().await;
+        let (generation, now) = (self.generation() as u64, self.host.now());
+        if last.is_none_or(|(_, asked)| now - asked >= STALE_AFTER) {
+            *last = Some((marks.last_since(generation).await, now));
+        }
+        last.is_some_and(|(mark, _)| mark <= generation)
+    }
+
+    /// Follows the commit of a change that takes a right away, and comes before its answer. If it has to give up, every
+    /// copy that lacks the change has lapsed by then.
+    pub async fn publish_revocation(&self, marks: &dyn Revocations) {
+        let publish = async {
+            while self.confirm().await.is_err() {}
+            marks.mark(self.generation() as u64).await
+        };
+        self.host.timeout(LONGEST_OUTAGE, publish).await;
     }
 
     /// Takes up every change as far as a hint can tell, and only while the roles' owner answers promptly.

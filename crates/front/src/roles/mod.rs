@@ -15,7 +15,7 @@ pub mod store;
 use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc, time::Duration};
 
 pub use acting::Wish;
-pub use cache::{Hold, Roles};
+pub use cache::{Hold, Revocations, Roles};
 use grant::Grant;
 pub use reading::Reading;
 use serde::{Deserialize, Serialize};
@@ -350,6 +350,13 @@ impl<'a> Access<'a> {
 
     pub fn check_reading(&self, database: &str) -> Result<()> {
         self.require(database, Right::Read, database)
+    }
+
+    /// A notification may hold any row, so hearing one takes SELECT on all of its database. A listener may set a lesser role.
+    pub fn check_hearing(&self, database: &str) -> Result<()> {
+        let lent = self.lent_right(database).map_or(Privileges::empty(), |_| self.role.privileges(database));
+        (self.privileges(database) | lent)
+            .require(Privileges::SELECT, format_args!("the notifications of database {database}"))
     }
 
     pub fn check_writing(&self, database: &str) -> Result<()> {

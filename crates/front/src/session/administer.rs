@@ -20,6 +20,17 @@ const MAX_STORED_BYTES: usize = 1024;
 /// Beyond this, the audit log says only in which databases a transaction went on defining things.
 const MOST_NAMED_DEFINITIONS: usize = 1000;
 
+/// A stored setting may be a limit.
+fn may_take_away(action: &RoleAction) -> bool {
+    use RoleAction::*;
+    match action {
+        Create | Require | Grant { .. } => false,
+        SetLogin(has) | SetSuperuser(has) | SetMonitor(has) | SetInherit(has) | SetBypass(has) => !has,
+        SetMember { is_member, .. } => !is_member,
+        SetPassword(_) | Drop | Revoke { .. } | Set { .. } | Reset { .. } => true,
+    }
+}
+
 impl<B: Backend> Session<'_, B> {
     pub(super) async fn change_roles(&mut self, tag: &'static str, changes: &[RoleChange]) -> Result<()> {
         self.check_access(|_| Ok(()))?;
@@ -59,6 +70,11 @@ impl<B: Backend> Session<'_, B> {
             }
             self.block.changes.extend(store::describe(change));
         }
+        // A role's own changes bind nobody else, and a new role has nothing to lose.
+        let is_new = changes.first().is_some_and(|change| change.action == RoleAction::Create);
+        self.block.takes_rights |= self.access.is_administrator()
+            && !is_new
+            && changes.iter().any(|change| may_take_away(&change.action));
         Ok(())
     }
 
@@ -155,6 +171,11 @@ impl<B: Backend> Session<'_, B> {
     /// Tells the audit log of the changes from this one on, which are about to be committed.
     pub(super) async fn announce_changes(&mut self, first: usize) -> Result<()> {
         self.front.audit.attempt(&self.seat.line, &self.block.changes[first..]).await
+    }
+
+    /// Where to mark this transaction's commit, if it takes a right away.
+    pub(super) fn revocations_to_mark(&self) -> Option<Box<dyn crate::Revocations>> {
+        self.block.takes_rights.then(|| self.backend.revocations())?
     }
 
     /// The transaction has committed, or may have.

@@ -66,6 +66,9 @@ impl Listening {
 
 impl<B: Backend> Session<'_, B> {
     pub(super) async fn listen(&mut self, channel: &str) -> Result<()> {
+        if self.sees_schemas() {
+            self.check_access(|access| access.check_hearing(&self.own))?;
+        }
         let mut interest = self.listening.as_ref().map_or_else(|| self.interest(), |it| it.interest.clone());
         if Arc::make_mut(&mut interest.channels).insert(channel.into()) {
             if interest.channels.len() > MAX_CHANNELS {
@@ -185,7 +188,7 @@ impl<B: Backend> Session<'_, B> {
         let (statement, terms) = (Statement::identify(), self.terms(database));
         let mut routed = Routed { database: database.clone(), statement, terms };
         let confined = async {
-            self.check_access(|access| access.check_reading(database))?;
+            self.check_access(|access| access.check_hearing(database))?;
             if !self.access.confine(database, &mut routed.statement)? {
                 self.renew_cancel();
                 Box::pin(self.resolve_grant(&mut routed)).await?;

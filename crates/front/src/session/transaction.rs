@@ -77,6 +77,8 @@ pub struct Block<T> {
     pub interactive: Option<T>,
     /// It has written to the roles, and may have made the first, which nobody else can see yet.
     pub changes_roles: bool,
+    /// The administrator may have taken a right away in it, or lowered a limit.
+    pub takes_rights: bool,
     /// For the audit log, if it commits.
     pub changes: Vec<Change>,
     /// Writes whose types were a guess when they ran. A commit has run them again, and so confirms those.
@@ -117,6 +119,7 @@ impl<T> Default for Block<T> {
             analyzing_since: None,
             interactive: None,
             changes_roles: false,
+            takes_rights: false,
             changes: Vec::new(),
             guesses: Vec::new(),
             fresh_starts: Vec::new(),
@@ -504,7 +507,12 @@ impl<B: Backend> Session<'_, B> {
         if !refused.as_ref().is_some_and(is_conflict) {
             self.end_checkpoint();
         }
-        self.forget_transaction(ending == Ending::Commit && refused.is_none());
+        let committed = ending == Ending::Commit && refused.is_none();
+        let marks = self.revocations_to_mark().filter(|_| committed);
+        self.forget_transaction(committed);
+        if let Some(marks) = marks {
+            Box::pin(self.front.roles.publish_revocation(&*marks)).await;
+        }
         Ok(refused.or(unchecked))
     }
 

@@ -81,6 +81,13 @@ async fn connecting_to_every_database_lifts_no_default_limit() {
 }
 
 #[tokio::test]
+async fn a_role_that_may_only_connect_is_told_that_it_may_not_listen() {
+    let (server, administrator) = shop().await;
+    let clerk = clerk(&server, &administrator, "GRANT CONNECT ON DATABASE mine TO clerk").await;
+    expect(&clerk, &[("LISTEN outbox", "42501")]).await;
+}
+
+#[tokio::test]
 async fn a_merchant_cannot_confirm_a_strangers_group() {
     let (server, administrator) = shop().await;
     let set_up = "CREATE ROLE rivals; CREATE ROLE staff; GRANT CONNECT ON DATABASE mine TO staff;

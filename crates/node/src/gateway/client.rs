@@ -554,6 +554,10 @@ impl Backend for Client {
         Ok(Box::new(super::feed::Reader::new(self.node.clone())))
     }
 
+    fn revocations(&self) -> Option<Box<dyn front::Revocations>> {
+        Some(Box::new(super::revocations::Marks::of(&self.node.shared)?))
+    }
+
     fn is_in_touch(&self) -> bool {
         let incarnation = self.node.current();
         let live = &incarnation.members.roster().live;

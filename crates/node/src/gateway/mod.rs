@@ -11,5 +11,6 @@ pub mod pacing;
 pub mod past;
 mod promotion;
 mod reservations;
+mod revocations;
 mod slices;
 mod tries;

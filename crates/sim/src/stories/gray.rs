@@ -436,14 +436,14 @@ pub async fn a_revoke_reaches_a_node_that_is_cut_off(cluster: &Cluster) -> Step 
 
 /// With no larger side, nobody is replaced at once. So the node could still commit what the role sends.
 pub async fn a_revoke_reaches_nodes_that_are_all_cut_apart(cluster: &Cluster) -> Step {
-    let (mut owner, fences) = (None, |node| cluster.status(node).map(|status| status.fences));
-    let cut = |_| {
-        owner = cluster.owner_of("pg_access").map(|node| (node, fences(node)));
-        cluster.machines().for_each(|node| cluster.set_isolated(node, true));
-    };
-    let outcome = revoke_after_a_cut(cluster, cut).await;
-    // If the roles' owner has given way by then, their database is out, and a revoke may take 30 s.
-    owner.filter(|&(node, before)| fences(node) == before).map_or(Err(Halt::Astray), |_| outcome)
+    revoke_after_a_cut(cluster, |_| cluster.machines().for_each(|node| cluster.set_isolated(node, true)))
+        .await
+}
+
+/// Each of two nodes is half of the cluster, so neither can tell from its peers that it is the one that is cut off.
+pub async fn a_revoke_reaches_half_of_a_cluster(cluster: &Cluster) -> Step {
+    cluster.shut_down(2).await;
+    revoke_after_a_cut(cluster, |node| cluster.set_isolated(node, true)).await
 }
 
 async fn revoke_after_a_cut(cluster: &Cluster, cut: impl FnOnce(usize)) -> Step {
@@ -461,7 +461,14 @@ async fn revoke_after_a_cut(cluster: &Cluster, cut: impl FnOnce(usize)) -> Step 
     cluster.sleep(secs(4)).await;
     match connection.query("INSERT INTO blobs VALUES ('')").await {
         Ok(_) => Err(Halt::Wrong("a revoked right was still good after 4 s".into())),
-        Err(_) => Ok(()),
+        Err(failure) if matches!(failure.code(), Some("42501" | "40001")) => Ok(()),
+        // A node that is replaced closes its connections, so only the table can tell.
+        Err(failure) if failure.code().is_none() => {
+            cluster.machines().for_each(|node| cluster.set_isolated(node, false));
+            let fails_on_a_row = format!("SELECT 1 / (count(*) = 0)::int FROM d{database}.blobs");
+            commit(cluster, of_roles, &fails_on_a_row).await
+        }
+        Err(failure) => Err(Halt::Wrong(format!("a revoked role's write was not refused: {failure}"))),
     }
 }
 

@@ -162,6 +162,7 @@ pub const STORIES: &[Story] = &stories![
     gray::the_owner_of_the_roles_is_paused in gray::prepare,
     gray::a_revoke_reaches_a_node_that_is_cut_off in gray::prepare,
     gray::a_revoke_reaches_nodes_that_are_all_cut_apart in gray::prepare,
+    gray::a_revoke_reaches_half_of_a_cluster in gray::prepare,
     bystanders::time_goes_on_while_the_heartbeats_are_throttled in watched_trio,
     bystanders::idle_databases_open_while_the_heartbeats_are_throttled in |setup| {
         watched_trio(setup);
