@@ -202,6 +202,12 @@ impl Past {
 }
 
 impl PageStore {
+    /// For a shard that has no snapshot, and so uses only its first lane.
+    pub async fn has_uploads(&self, prefix: &str) -> bool {
+        let lane = manifest::lane_prefix(prefix, 0);
+        self.background().first(&lane, |key| manifest::upload_order(&lane, key).is_some()).await.is_some()
+    }
+
     /// Whether a shard whose only manifest is this one needs an owner, to purge it or to delete an upload that came late.
     /// Caches nothing.
     pub async fn needs_cleaning(self: &Arc<Self>, prefix: &str, only: &Listed) -> Result<bool, PageError> {

@@ -371,3 +371,20 @@ fn with_a_copy(story: impl AsyncFnOnce(&Cluster)) {
         story(cluster).await;
     });
 }
+
+/// Its node dies once the pages are uploaded. No database has that name, so nobody could drop it.
+#[test]
+fn the_pages_of_a_first_transaction_that_never_commits_are_erased() {
+    on_one_node(10 * SECOND, async |cluster| {
+        let load = "CREATE DATABASE farm; CREATE TABLE farm.t AS SELECT md5(n::text) FROM generate_series(1, 5000) n";
+        let uploaded = cluster.traps.freeze(Point::after(Verb::Put, "/db/farm/"));
+        futures::future::select(Box::pin(ask(cluster, load)), Box::pin(uploaded.sprung())).await;
+        restart(cluster).await;
+        assert!(!cluster.bucket.keys("/db/farm/0").is_empty());
+        assert_eq!(ask(cluster, "ALTER SYSTEM SET bucketbound.retention = '2s'").await, "");
+        assert!(
+            cluster.until(3600 * SECOND, async || cluster.bucket.keys("/db/farm/0").is_empty()).await,
+            "they stay"
+        );
+    });
+}

@@ -1365,3 +1365,39 @@ fn a_damaged_database_keeps_no_rows_of_its_neighbours_in_a_dead_log() {
         cluster.verify().await.unwrap();
     });
 }
+
+/// The neighbour has been written and can have no snapshot, so the group cannot be handed over.
+#[test]
+fn a_closed_database_is_dropped_for_good_beside_a_damaged_neighbour() {
+    let tuning = node::Tuning { snapshot_after: 20 * SECOND, most_open: Some(0), ..Default::default() };
+    with_tuning(Default::default(), 1, tuning, async |cluster| {
+        let farm = sim::neighbours_of("shop").next().unwrap();
+        let notes = format!(
+            "CREATE DATABASE {farm} TEMPLATE mill; CREATE TABLE {farm}.notes (id INT PRIMARY KEY, note TEXT); \
+             INSERT INTO {farm}.notes SELECT n, md5(n::text) FROM generate_series(1, 5000) n"
+        );
+        for sql in notes.split(';') {
+            assert_eq!(ask(cluster, sql).await, "");
+        }
+        cluster.sleep(60 * SECOND).await;
+        assert_eq!(
+            ask(cluster, &format!("UPDATE {farm}.notes SET note = upper(note) WHERE id = 2500")).await,
+            ""
+        );
+        let pages =
+            cluster.bucket.keys("/pages/").into_iter().max_by_key(|key| cluster.bucket.stored_bytes(key));
+        restart_without(cluster, &pages.unwrap()).await;
+        assert_eq!(ask(cluster, &format!("UPDATE {farm}.balance SET cents = 1")).await, "");
+        withdraw(cluster).await;
+        cluster.sleep(60 * SECOND).await;
+
+        let (before, newest) =
+            (cluster.status(0).unwrap().incarnation, cluster.bucket.keys("/shop/image/").remove(0));
+        cluster.bucket.lose(&newest);
+        drop_and_make_again(cluster).await;
+        assert_ne!(cluster.status(0).unwrap().incarnation, before);
+        cluster.sleep(60 * SECOND).await;
+        restart(cluster).await;
+        assert_eq!([balance(cluster, "shop").await, balance(cluster, &farm).await], ["55", "1"]);
+    });
+}

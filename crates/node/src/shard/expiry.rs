@@ -181,7 +181,7 @@ impl Expirer {
         match &listed[..] {
             // It is only in its pack, and may owe a purge.
             _ if newest.is_some_and(|it| it.spot.is_some() && first != Some(it.name)) => true,
-            [] => false,
+            [] => self.shared.pages.has_uploads(&keys::shard(id)).await,
             [only] => self.shared.pages.needs_cleaning(&keys::shard(id), only).await.unwrap_or(false),
             _ => true,
         }
@@ -242,8 +242,16 @@ impl Expirer {
         unneeded: &mut Set<String>,
     ) -> Result<bool, PageError> {
         let Some(archive) = self.named_archive(shard).await else { return Ok(false) };
-        let Some(expiry) = archive.expiry() else { return Ok(true) };
+        let expiry = archive.expiry();
         drop(archive);
+        let Some(expiry) = expiry else {
+            // They are of a first transaction that may never commit, and only a snapshot can make them garbage.
+            let has_uploads = self.shared.pages.has_uploads(&keys::shard(&shard.id)).await;
+            if has_uploads {
+                self.snapshotter.note_change(shard, &mut shard.state.lock(), 0);
+            }
+            return Ok(!has_uploads);
+        };
         let is_inherited = expiry.is_inherited();
         let base = expiry.base(horizon.0).await?;
         base.lasts_until.inspect(|&stamp| shard.state.lock().expires.expect_at(Timestamp(stamp)));

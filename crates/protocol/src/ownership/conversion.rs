@@ -71,7 +71,7 @@ pub async fn found_groups(bucket: &Bucket, records: Vec<(ShardId, Epoch, Record)
         }
     };
     stream::iter(directories.into_values()).for_each_concurrent(AT_ONCE, found).await;
-    bucket.create_unchecked(keys::GROUPS_FOUNDED, envelope::wrap(&())).await;
+    bucket.create(keys::GROUPS_FOUNDED, envelope::wrap(&())).await;
 }
 
 /// Every name that has had a lease of its own, with the epoch where its stop is or belongs.
