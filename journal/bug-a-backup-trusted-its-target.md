@@ -26,3 +26,4 @@ The check comes before the run takes its moment, so it asks no more of the reten
 **Tests.** `whichever_object_a_backup_loses_it_serves_its_last_moment_or_names_the_object`, which now allows no error after another run, `a_damaged_database_is_left_out_unless_that_would_lose_its_last_good_copy`,
 `a_damaged_database_is_left_out_if_the_backup_has_only_the_drop_of_its_name` and `a_backup_refuses_a_source_that_has_gone_back_to_before_one_of_its_databases`.
 `a_backup_opens_only_the_databases_that_have_changed` counted all reads of manifests. It now allows the node none, since the command makes its own.
+In `backups_are_killed_and_the_last_is_served` the payments were over before a run had checked its target, so `backup-of-many-moments` went uncaught. They now last as long as the runs, which may live for 6 s and not 4.

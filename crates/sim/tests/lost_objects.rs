@@ -1187,7 +1187,9 @@ async fn cancel_a_copy_between_two_manifests(cluster: &Cluster) -> Trap {
 fn no_history_expires_for_the_sake_of_half_a_snapshot() {
     without_snapshots(async |cluster| {
         let second = cancel_a_copy_between_two_manifests(cluster).await;
+        let named = cluster.bucket.keys("/shop/image/").pop().unwrap();
         cluster.sleep(100 * SECOND).await;
+        assert_eq!(cluster.bucket.keys(&named).len(), 1, "a successor would start from it");
         crash(cluster, vec![second]).await;
         restart(cluster).await;
         assert_eq!(ask(cluster, BALANCE).await, "55");
@@ -1217,9 +1219,11 @@ fn a_damaged_database_that_its_owner_had_closed_is_dropped_for_good() {
     for (wait, is_restored) in [(0, false), (0, true), (20, false), (20, true)] {
         let tuning = node::Tuning { snapshot_after: 2 * SECOND, most_open: Some(0), ..Default::default() };
         with_tuning(Default::default(), 1, tuning, async |cluster| {
+            // The keys of its earlier manifests are then free again.
+            assert_eq!(ask(cluster, "ALTER SYSTEM SET bucketbound.retention = '2s'").await, "");
             for _ in 0..5 {
                 assert_eq!(ask(cluster, "UPDATE shop.balance SET cents = cents + 1").await, "");
-                cluster.sleep(10 * SECOND).await;
+                cluster.sleep(30 * SECOND).await;
             }
             let (whole, newest) = (cluster.bucket.content(), cluster.bucket.keys("/shop/image/").remove(0));
             let before = cluster.status(0).unwrap().incarnation;

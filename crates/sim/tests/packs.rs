@@ -294,6 +294,8 @@ fn a_copy_outlives_the_packs_that_held_all_of_its_template() {
                 run(cluster, &format!("CREATE DATABASE {copy} TEMPLATE shop")).await;
             }
         }
+        cluster.sleep(30 * SECOND).await;
+        assert_eq!(cluster.bucket.keys("/shop/image/").len(), 2, "each copy has pinned one");
         assert!(cluster.until(600 * SECOND, async || cluster.bucket.keys("/pack/").is_empty()).await);
         restart(cluster).await;
         assert_eq!(ask(cluster, "SELECT count(DISTINCT note) FROM branch.t").await, "2000");

@@ -1,9 +1,9 @@
 //! Backups that are killed and overlap, while payments go on, and a node on what they leave.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::Cell, sync::Arc, time::Duration};
 
 use bucket::Bucket;
-use futures::{future::join_all, join};
+use futures::{FutureExt, future::join_all, join};
 use lab::client::{Connection, Login};
 use node::{Backup, BackupError, Config, Node, NodeId, Source, Target, Visitor};
 use tokio::sync::oneshot;
@@ -96,21 +96,24 @@ pub async fn backups_are_killed_and_the_last_is_served(cluster: &Cluster) -> Ste
             .insist(&format!("UPDATE shop.t SET v = md5(v) WHERE n % {} = 0", dice.pick(&[1, 70])))
             .await?;
         digests.push(cluster.insist(&digest_of("shop")).await?);
+        let is_over = Cell::new(false);
         let pay = async |from: usize| {
             let to = (from + 1) % MERCHANTS;
-            for _ in 0..8 {
+            while !is_over.get() {
                 let cents = dice.within(1..1000);
                 let payment = format!(
                     "UPDATE m{from}.t SET cents = cents - {cents}; UPDATE m{to}.t SET cents = cents + {cents}"
                 );
                 let _ = cluster.ask(from % 3, &payment).await;
+                cluster.sleep(millis(10)).await;
             }
         };
         let run = async |_| {
             cluster.sleep(dice.up_to(millis(500))).await;
-            back_up(cluster, &target, dice.up_to(secs(4))).await
+            back_up(cluster, &target, dice.up_to(secs(6))).await
         };
-        let runs = join!(join_all((0..MERCHANTS).map(pay)), join_all((0..dice.within(1..3)).map(run))).1;
+        let runs = join_all((0..dice.within(1..3)).map(run)).inspect(|_| is_over.set(true));
+        let runs = join!(join_all((0..MERCHANTS).map(pay)), runs).1;
         runs.into_iter().try_for_each(|run| run.map(drop))?;
     }
 
