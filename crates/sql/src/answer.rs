@@ -175,15 +175,18 @@ impl Answer {
             .then(|| postcard::from_bytes(&self.rows).ok())?
     }
 
-    /// A digest of all but its rows and its count, or the words of its error. A session goes by nothing else. `None` if
+    /// A digest of all but its rows and its count, those of its cursors, or the words of its error. A session goes by nothing else. `None` if
     /// it is not that simple.
     pub fn outline(&self) -> Option<[u8; 16]> {
         let rows = self.failure().map(|error| {
             let kind = (error.state, error.phase(), error.details.as_ref().map(|details| &details.notices));
             postcard::to_stdvec(&kind).expect("plain data serializes").into()
         });
-        let bare = Self { count: self.is_large().into(), rows: rows.unwrap_or_default(), ..self.clone() };
-        (self.sequel.is_none() && self.window.is_none()).then(|| bare.digest())
+        let mut bare = Self { count: self.is_large().into(), rows: rows.unwrap_or_default(), ..self.clone() };
+        for cursor in bare.sequel.iter_mut().flat_map(|sequel| &mut sequel.cursors) {
+            (cursor.rows.count, cursor.rows.rows) = (cursor.rows.is_large().into(), Bytes::new());
+        }
+        (!self.is_paused() && self.window.is_none()).then(|| bare.digest())
     }
 
     /// Whether going through its rows takes more than a moment.

@@ -57,6 +57,8 @@ pub enum Awaited {
     Answer,
     Commit,
     Rollback,
+    /// It has failed, and waits only for its errands. Its error is in the place of its frame. No peer is ever sent this.
+    Failure,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +69,11 @@ pub struct LeftOpen {
 }
 
 impl Sequel {
+    /// See [`Awaited::Failure`].
+    pub fn failure(&self) -> Option<values::SqlError> {
+        postcard::from_bytes(&self.pause.as_ref().filter(|it| it.0 == Awaited::Failure)?.1).ok()
+    }
+
     pub(crate) fn size_in_bytes(&self) -> usize {
         let errands = self.errands.iter().map(|it| it.text.len() + it.arguments.size_in_bytes());
         errands

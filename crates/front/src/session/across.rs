@@ -165,7 +165,8 @@ impl<B: Backend> Session<'_, B> {
                     self.evaluate_call(call).await??
                 }
             };
-            let Sequel { errands, pause, cursors, settings } = *answer.sequel.take().unwrap_or_default();
+            let sequel = *answer.sequel.take().unwrap_or_default();
+            let (failure, Sequel { errands, pause, cursors, settings }) = (sequel.failure(), sequel);
             if !settings.is_empty() {
                 return Err(SqlError::unsupported(
                     "SET in a procedure across databases",
@@ -186,13 +187,14 @@ impl<B: Backend> Session<'_, B> {
                     self.end_transaction(Ending::Commit).boxed().await?;
                 } else if !cursors.is_empty() {
                     self.run_pending_in_passing().await?;
-                    let id = self.portals.next_id();
-                    self.adopt_cursors(&ALWAYS_THERE.into(), id, cursors, &answer);
+                    let place = self.portals.next_id();
+                    self.adopt_cursors(&ALWAYS_THERE.into(), place, None, cursors, &answer);
                 }
                 return Ok(Some(answer));
             };
             self.tell(&answer.notices);
             self.count_replies();
+            failure.map_or(Ok(()), Err)?;
             let mut given = None;
             if awaited == Awaited::Answer {
                 self.run_pending_in_passing().await?;

@@ -116,8 +116,8 @@ impl<B: Backend> Session<'_, B> {
         // A signal cannot be taken back if a statement before it turns out to have failed.
         self.run_pending_in_passing().await?;
         self.check_access(|_| Ok(()))?;
-        if let Some(session) = statement.naming.session.as_mut().filter(|_| query.names.lists_search_path) {
-            session.path = self.existing_search_path().boxed().await?;
+        if query.names.lists_search_path {
+            self.supply_search_path(&mut statement).boxed().await?;
         }
         let (front, role) = (self.front, self.access.only_role());
         let (own_role, mut turn) = (self.access.role.clone(), None);
@@ -203,8 +203,8 @@ impl<B: Backend> Session<'_, B> {
         self.check_access(|_| Ok(()))?;
         let mut sessions = self.among(Vec::new());
         if let Some(mut leading) = leading {
-            if let Some(session) = leading.naming.session.as_mut().filter(|_| query.names.lists_search_path) {
-                session.path = self.existing_search_path().boxed().await?;
+            if query.names.lists_search_path {
+                self.supply_search_path(&mut leading).boxed().await?;
             }
             let own = Arc::new(Sessions { can_act: true, ..self.among(Vec::new()) });
             leading.sessions = Some(own.clone());

@@ -30,11 +30,13 @@ impl<B: Backend> Session<'_, B> {
     pub(super) fn adopt_cursors(
         &mut self,
         database: &Arc<str>,
-        id: PortalId,
+        place: PortalId,
+        query: Option<u64>,
         cursors: Vec<LeftOpen>,
         answer: &Answer,
     ) {
         let opener = if *database == self.own { Opener::OwnCode } else { Opener::Stranger(database.clone()) };
+        let mut ids = place.reserved();
         for LeftOpen { name, mut rows, mut position } in cursors {
             let is_namesake = |cursor: &Cursor| cursor.declaration.name == name;
             self.portals.cursors.retain(|it| !(is_namesake(it) && it.opener == opener));
@@ -49,12 +51,16 @@ impl<B: Backend> Session<'_, B> {
             if !namesakes.is_empty() {
                 (rows, position) = (rows.emptied(), 0);
             }
-            if is_kept && self.portals.find(&name).is_none() {
+            if is_kept
+                && self.portals.find(&name).is_none()
+                && let Some(id) = ids.next()
+            {
                 self.show_origins(database, &mut rows);
                 let declaration =
                     Declaration { name, scrolls: None, outlasts_transaction: false, locks_rows: false };
                 let mut cursor = Cursor::new(id, declaration, rows);
                 (cursor.opener, cursor.position) = (opener.clone(), position);
+                query.inspect(|&query| self.note_left_open(query, &cursor));
                 self.portals.cursors.push(cursor);
             }
         }

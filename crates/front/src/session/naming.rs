@@ -1,6 +1,6 @@
 //! Which database a statement's names lead to, and what the owner must know of how they did.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
 use futures::FutureExt;
 use sql::{
@@ -9,8 +9,8 @@ use sql::{
 };
 use values::{Result, SqlError, fail};
 
-use super::{Session, TEXT, pending::Reply};
-use crate::Backend;
+use super::{Session, TEXT, pending::Reply, transaction::not_committed};
+use crate::{Backend, Ending};
 
 impl<B: Backend> Session<'_, B> {
     /// False on a connection to `postgres`, where a schema is a database.
@@ -109,21 +109,32 @@ impl<B: Backend> Session<'_, B> {
         }
     }
 
-    /// For a statement that runs here, and so cannot tell which entries of the search path exist.
-    pub(super) async fn existing_search_path(&mut self) -> Result<Vec<String>> {
+    /// For a statement that runs here, and so cannot tell which schemas of its search path exist. Nothing may be pending.
+    pub(super) async fn supply_search_path(&mut self, asker: &mut Statement) -> Result<()> {
         const ASK: &str = "SELECT unnest(current_schemas(false))";
+        let Some(session) = asker.naming.session.as_mut().filter(|_| self.sees_schemas()) else {
+            return Ok(());
+        };
         let Some(Ok(Scanned::Query(query))) = self.scan(ASK, 0).await?.0.pop() else {
             fail!(INTERNAL, "the session could not read its own query")
         };
-        let database = self.route(&query)?.unwrap_or_else(|| self.own.clone());
-        let mut statement = self.statement(&query, query.literals.clone(), TEXT);
-        self.supply_catalogs(&query, &mut statement, &database).await?;
-        let routed = self.routed(database, statement).await?;
-        self.defer(routed, Reply::Kept)?;
-        self.run_pending_in_passing().await?;
-        let kept = self.pending.kept.take();
-        let names = kept.iter().flat_map(|answer| answer.rows()).filter_map(|row| row.fields().next()?);
-        Ok(names.map(|name| String::from_utf8_lossy(name).into()).collect())
+        let statement = self.statement(&query, query.literals.clone(), TEXT);
+        let routed = self.routed(self.own.clone(), statement).await?;
+        // Only a transaction that has written may have schemas of its own. Any other must not take its snapshot here,
+        // before it has waited for its lock.
+        let answer = if self.block.has_written {
+            self.defer(routed, Reply::Kept)?;
+            self.run_pending_in_passing().await?;
+            self.pending.kept.take().map(|kept| *kept)
+        } else {
+            let limit = self.time_limit();
+            let read = pin!(self.backend.whole(vec![routed], Ending::Commit, &self.cancel));
+            let mut outcome = self.watch.limit(limit, &self.cancel, read).await;
+            outcome.error.map(not_committed).map_or(Ok(outcome.answers.pop()), Err)?
+        };
+        let names = answer.iter().flat_map(|answer| answer.rows()).filter_map(|row| row.fields().next()?);
+        session.path = names.map(|name| String::from_utf8_lossy(name).into()).collect();
+        Ok(())
     }
 
     /// Without those that are costly to send.

@@ -378,7 +378,7 @@ impl<B: Backend> Session<'_, B> {
             if let Some(sequel) = answer.sequel.take() {
                 let Sequel { cursors, errands, settings, pause: _ } = *sequel;
                 if gap.expects_cursors {
-                    self.adopt_cursors(&gap.database, gap.place, cursors, &answer);
+                    self.adopt_cursors(&gap.database, gap.place, Some(gap.query), cursors, &answer);
                 }
                 self.adopt(&gap.database, errands, settings);
             }

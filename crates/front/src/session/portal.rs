@@ -18,6 +18,16 @@ const MAX_PORTAL_BYTES: usize = 256 << 20;
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PortalId(u64);
 
+impl PortalId {
+    /// Room for all the cursors that one statement may [leave open](super::left_open), and as many namesakes.
+    const STRIDE: u64 = 2 * MAX_PORTALS as u64;
+
+    /// Those after the one that was given out before this, and this one.
+    pub fn reserved(self) -> impl Iterator<Item = Self> {
+        (self.0 - Self::STRIDE + 1..=self.0).map(Self)
+    }
+}
+
 #[derive(Clone)]
 pub struct Portal {
     pub id: PortalId,
@@ -80,7 +90,7 @@ impl Portals {
     }
 
     pub fn next_id(&mut self) -> PortalId {
-        self.newest.0 += 1;
+        self.newest.0 += PortalId::STRIDE;
         self.newest
     }
 

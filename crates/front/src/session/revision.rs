@@ -44,7 +44,9 @@ enum Saying {
     Answer(Reply, Option<Arc<[Column]>>, Option<Duration>),
     /// Its cursor, as it was at first.
     Declaration(Box<Cursor>),
-    Motion(Reply, Travel),
+    /// The same, for one that its stored code has left open.
+    LeftOpen(Box<Cursor>),
+    Motion(PortalId, Reply, Travel),
     Error(SqlError),
 }
 
@@ -120,10 +122,17 @@ impl<B: Backend> Session<'_, B> {
         }
     }
 
+    pub(super) fn note_left_open(&mut self, query: u64, cursor: &Cursor) {
+        if let Some(revisions) = self.revisions().filter(|revisions| revisions.unheard.has(query)) {
+            revisions.sources.insert(cursor.id, query);
+            self.note_draft(query, self.replies.bytes.len(), Saying::LeftOpen(cursor.clone().into()));
+        }
+    }
+
     /// For a FETCH or MOVE whose replies began at `start`.
     pub(super) fn note_motion(&mut self, cursor: PortalId, start: usize, reply: Reply, travel: Travel) {
         if let Some(&query) = self.revisions().and_then(|revisions| revisions.sources.get(&cursor)) {
-            self.note_draft(query, start, Saying::Motion(reply, travel));
+            self.note_draft(query, start, Saying::Motion(cursor, reply, travel));
         }
     }
 
@@ -173,7 +182,7 @@ impl<B: Backend> Session<'_, B> {
             self.replies.extend_from(&old, copied..bytes.start);
             let start = self.replies.bytes.len();
             if let Some(answer) = answers.get_mut(query) {
-                self.say_again(saying, answer, cursors.entry(*query).or_default());
+                self.say_again(saying, answer, &mut cursors);
             }
             if self.replies.bytes.len() == start {
                 self.replies.extend_from(&old, bytes.clone());
@@ -184,7 +193,7 @@ impl<B: Backend> Session<'_, B> {
         // Rows that are flowing out come after the last byte.
         self.replies.extend_from(&old, copied..usize::MAX);
         (self.drew, self.block.analyzing_since) = kept;
-        for revised in cursors.into_values().flatten() {
+        for revised in cursors.into_values() {
             self.portals
                 .cursors
                 .iter_mut()
@@ -195,7 +204,7 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// If it writes no reply, the old one stays.
-    fn say_again(&mut self, saying: &Saying, answer: &mut Answer, cursor: &mut Option<Cursor>) {
+    fn say_again(&mut self, saying: &Saying, answer: &mut Answer, cursors: &mut BTreeMap<PortalId, Cursor>) {
         match (saying, answer.failure()) {
             (Saying::Answer(reply, columns, analyzed), None) => {
                 answer.columns.clone_from(columns);
@@ -209,10 +218,20 @@ impl<B: Backend> Session<'_, B> {
             }
             (Saying::Declaration(first), None) => {
                 answer.columns.clone_from(&first.at_hand.columns);
-                *cursor = Some(Cursor::new(first.id, first.declaration.clone(), answer.clone()));
+                cursors.insert(first.id, Cursor::new(first.id, first.declaration.clone(), answer.clone()));
             }
-            (Saying::Motion(reply @ Reply::Rows { formats, .. }, travel), None) => {
-                let cursor = cursor.as_mut().expect("it was declared first");
+            (Saying::LeftOpen(first), None) => {
+                let mut all = answer.sequel.iter().flat_map(|sequel| &sequel.cursors);
+                if let Some(left) = all.find(|it| it.name == first.declaration.name) {
+                    let mut rows = left.rows.clone();
+                    rows.columns.clone_from(&first.at_hand.columns);
+                    let mut cursor = Cursor::new(first.id, first.declaration.clone(), rows);
+                    cursor.position = left.position;
+                    cursors.insert(first.id, cursor);
+                }
+            }
+            (Saying::Motion(id, reply @ Reply::Rows { formats, .. }, travel), None) => {
+                let Some(cursor) = cursors.get_mut(id) else { return };
                 match cursor.move_again(*travel, formats) {
                     Ok(answer) => self.answer(reply.clone(), answer),
                     // Only a bug leads here. The transaction may have committed, which a lost connection allows for.

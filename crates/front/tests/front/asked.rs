@@ -214,3 +214,32 @@ async fn a_functions_cursor_keeps_its_place_among_the_statements_that_were_sent_
         merchant.batch_execute("ROLLBACK").await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_query_that_asks_about_its_session_still_knows_its_database() {
+    let (server, platform) = shop().await;
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    let set_up =
+        "CREATE SCHEMA app; CREATE TYPE mood AS ENUM ('glad'); SET search_path = absent, app, public;
+        CREATE FUNCTION five() RETURNS int LANGUAGE sql AS 'SELECT 5';
+        CREATE PROCEDURE note(id bigint) LANGUAGE sql AS 'INSERT INTO t VALUES (1)'";
+    merchant.batch_execute(set_up).await.unwrap();
+    let leading = "WITH l AS (SELECT pg_try_advisory_xact_lock(hashtext(current_schema())) AS got) SELECT got FROM l, t";
+    for (client, query, expected) in [
+        (&merchant, "SELECT current_schema(), pg_backend_pid()", "app"),
+        (&merchant, "SELECT five(), txid_current()", "5"),
+        (&merchant, "SELECT 'glad'::mood, txid_current()", "glad"),
+        (&merchant, "CALL note(txid_current()); TABLE t", "1"),
+        (&merchant, leading, "t"),
+        (&merchant, "SELECT pg_try_advisory_lock(hashtext(current_schema()))", "t"),
+        (&merchant, "SELECT pg_advisory_unlock(hashtext('app'))", "t"),
+        (
+            &platform,
+            "SET search_path = mine, theirs; SELECT pg_try_advisory_lock(hashtext(current_schema()))",
+            "t",
+        ),
+        (&platform, "SELECT pg_advisory_unlock(hashtext('mine'))", "t"),
+    ] {
+        assert_eq!(ask(client, query).await, expected, "{query}");
+    }
+}

@@ -209,3 +209,54 @@ async fn a_looping_procedure_loses_a_revoked_group() {
     assert_eq!(tokio::join!(ask(&worker, "CALL post()"), revoke).0, "42501");
     assert_eq!(ask(&worker, "INSERT INTO t VALUES (1)").await, "42501");
 }
+
+#[tokio::test]
+async fn a_value_of_a_merchants_own_type_is_passed_on_but_not_taken_for_text() {
+    let (_server, client) = bank().await;
+    let set_up = "CREATE TYPE mine.status AS ENUM ('void', 'draft', 'sent');
+        CREATE TABLE mine.invoices (status mine.status, past mine.status[], cents int);
+        INSERT INTO mine.invoices VALUES ('void', '{draft}', 5)";
+    client.batch_execute(set_up).await.unwrap();
+    for (work, expected) in [
+        ("told := r.status", "void"),
+        ("told := r.status = 'void' AND r.cents > 0 AND 'sent' <> r.status AND r.past IS NOT NULL", "true"),
+        ("told := r.status NOT IN ('draft', 'sent') AND 'void' IN (r.status)", "true"),
+        (
+            "told := format('%s of %s', r.status, r.cents + 1) || upper(r.status::text) || r.status",
+            "void of 6VOIDvoid",
+        ),
+        ("CASE r.status WHEN 'void' THEN told := 'no'; END CASE", "no"),
+        ("RAISE NOTICE '% in %', r.status, r; EXECUTE 'SELECT $1' INTO told USING r.status", "void"),
+        ("told := r.status >= 'sent'", "0A000"),
+        ("told := 'sent' <= r.status", "0A000"),
+        ("told := 'draft' BETWEEN r.status AND 'sent'", "0A000"),
+        ("told := greatest(r.status, 'draft')", "0A000"),
+        ("told := coalesce(r.status, 'draft') < 'sent'", "0A000"),
+        ("told := to_jsonb(r)", "0A000"),
+        ("copy := r; told := copy.status > 'draft'", "0A000"),
+    ] {
+        let define = format!(
+            "CREATE OR REPLACE PROCEDURE look(INOUT told text DEFAULT '') LANGUAGE plpgsql AS $$
+            DECLARE r record; copy record; BEGIN EXECUTE 'TABLE mine.invoices' INTO r; {work}; END $$"
+        );
+        client.batch_execute(&define).await.unwrap();
+        assert_eq!(ask(&client, "CALL look()").await, expected, "{work}");
+    }
+}
+
+#[tokio::test]
+async fn a_statements_error_comes_before_what_the_procedure_raises_later() {
+    let (_server, client) = bank().await;
+    assert_eq!(ask(&client, "CALL pay('theirs', 'mine', 3)").await, "BB003");
+    assert_eq!(ask(&client, "CALL pay('theirs', 'mine', 5)").await, "");
+    assert_eq!(ask(&client, "CALL pay('theirs', 'mine', 3)").await, "23514");
+    assert_eq!(ask(&client, BALANCES).await, "2,5");
+}
+
+#[tokio::test]
+async fn a_procedure_across_databases_may_leave_a_cursor_open() {
+    let (_server, client) = bank().await;
+    let define = "CREATE PROCEDURE list(c refcursor) LANGUAGE plpgsql AS $$ BEGIN OPEN c FOR EXECUTE 'TABLE theirs.t'; END $$";
+    client.batch_execute(define).await.unwrap();
+    assert_eq!(ask(&client, "BEGIN; CALL list('c'); FETCH c; COMMIT").await, "7");
+}

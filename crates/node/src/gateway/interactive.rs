@@ -266,6 +266,7 @@ impl Interactive {
 
     fn fail(&mut self, index: usize, refusal: Refusal) -> Refusal {
         if let Refusal::Retry(Cause::Conflict, _) = refusal {
+            self.touched[index].steps.is_refused = true;
             *self.client.failed_on.lock() =
                 self.touched.iter().map(|touched| touched.shard.clone()).collect();
         }

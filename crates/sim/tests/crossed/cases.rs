@@ -210,3 +210,71 @@ fn a_reader_that_asks_again_whether_a_database_exists_keeps_its_snapshot() {
         })
     });
 }
+
+#[test]
+fn a_transaction_that_has_rolled_back_its_only_lock_outlasts_a_handover() {
+    holds(2, |cluster| {
+        Box::pin(async move {
+            set_up(cluster, Duration::ZERO).await;
+            let owner = cluster.owner(0).unwrap();
+            let line = &mut connect(cluster, (owner + 1) % 3, "d0").await;
+            for query in ["BEGIN; SAVEPOINT a", "SELECT FROM t FOR UPDATE", "ROLLBACK TO a"] {
+                must(line, query).await;
+            }
+            cluster.sleep(SECOND).await;
+            cluster.shut_down(owner).await;
+            must(line, READ).await;
+            must(line, "COMMIT").await;
+            cluster.join(owner).await;
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn a_stable_default_sees_no_row_of_a_copy_that_comes_in_pieces() {
+    holds(1, |cluster| {
+        Box::pin(async move {
+            let line = &mut connect(cluster, 0, "d1").await;
+            let define = "CREATE TABLE orders (id serial, note text, batch int); \
+                CREATE FUNCTION next_batch() RETURNS int STABLE LANGUAGE plpgsql AS \
+                'BEGIN RETURN (SELECT coalesce(max(batch), 0) + 1 FROM orders); END'; \
+                ALTER TABLE orders ALTER batch SET DEFAULT next_batch()";
+            must(line, define).await;
+            let (mut loader, file) =
+                (cluster.log_in_to(0, "d1").await.unwrap(), ("x".repeat(30_000) + "\n").repeat(100));
+            for (before, after) in [("", ""), ("BEGIN", "COMMIT")] {
+                loader.query(before).await.unwrap();
+                loader.copy_in("COPY orders (note) FROM STDIN", file.as_bytes()).await.unwrap();
+                loader.query(after).await.unwrap();
+            }
+            let batches =
+                must(line, "SELECT batch, count(DISTINCT id) FROM orders GROUP BY 1 ORDER BY 1").await;
+            assert_eq!(batches, "D(1,100) D(2,100) C(SELECT 2) Z(I)");
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn a_transaction_that_waits_for_a_lock_on_its_schema_reads_what_the_holder_wrote() {
+    holds(1, |cluster| {
+        Box::pin(async move {
+            set_up(cluster, Duration::ZERO).await;
+            let (holder, waiter) =
+                (&mut connect(cluster, 0, "d0").await, &mut connect(cluster, 1, "d0").await);
+            let lock = "BEGIN; SELECT pg_advisory_xact_lock(hashtext(current_schema()))";
+            must(holder, lock).await;
+            let write = async {
+                cluster.sleep(2 * SECOND).await;
+                must(holder, &format!("{WRITE}; COMMIT")).await
+            };
+            let read = async {
+                must(waiter, lock).await;
+                must(waiter, READ).await
+            };
+            assert_eq!(futures::join!(write, read).1, "D(1) C(SELECT 1) Z(T)");
+            Ok(())
+        })
+    });
+}

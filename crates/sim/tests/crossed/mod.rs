@@ -1,6 +1,8 @@
 //! Features of a session that meet in one transaction: savepoints, stored code, cursors, portals and locks.
 
 mod cases;
+mod generated;
+mod model;
 
 use lab::conversation::Line;
 use sim::Cluster;

@@ -4,10 +4,12 @@ use std::borrow::Cow;
 
 use values::{Result, SqlError, SqlState, Value};
 
+use super::Carried;
 use super::{Inputs, Row, Runner, ahead::Backlog, table::Changer};
 use crate::{
     Argument, Format, Lines, Piece, Source, Statement,
     catalog::{Catalog, Table},
+    plan::Step,
     plan::{Direct, Scalar, Slot, Write},
     sqlite::context::STEPS_PER_ROW,
     staging::Batches,
@@ -149,5 +151,34 @@ impl Changer<'_> {
             }
             Ok(())
         })
+    }
+}
+
+impl Carried {
+    /// What is to run in the place of this statement. A STABLE function must see none of a COPY's rows, so where that
+    /// matters each piece gives `None`, until the last gives them all.
+    pub(super) fn join_pieces<'a>(
+        &mut self,
+        step: &Step,
+        statement: &'a Statement,
+    ) -> Result<Option<Cow<'a, Statement>>> {
+        let goes_on = statement.piece == Piece::Early && self.may_wait;
+        let mut whole = match self.pieces.take() {
+            Some(mut whole) => {
+                account::reserve(statement.arguments.size_in_bytes())?;
+                whole.arguments.append(&statement.arguments);
+                whole
+            }
+            None if goes_on && matches!(step, Step::Write(write) if !write.streams) => {
+                Box::new(statement.clone())
+            }
+            None => return Ok(Some(Cow::Borrowed(statement))),
+        };
+        whole.piece = statement.piece;
+        if goes_on {
+            self.pieces = Some(whole);
+            return Ok(None);
+        }
+        Ok(Some(Cow::Owned(*whole)))
     }
 }

@@ -422,6 +422,8 @@ fn counted_from_zero(rows: &[u8], columns: &[usize], formats: &Formats) -> Vec<u
 #[derive(Default)]
 pub struct Carried {
     unsettled: VecDeque<Unsettled>,
+    /// The pieces so far as one statement, if none of them may see another's rows.
+    pieces: Option<Box<Statement>>,
     /// Whether the run has another statement after this one.
     pub may_wait: bool,
     /// Whether the statement at hand is a [`load`].
@@ -448,6 +450,10 @@ pub fn steps(
     statement: &Statement,
     carried: &mut Carried,
 ) -> Result<Answer> {
+    let Some(whole) = carried.join_pieces(last, statement)? else {
+        return Ok(Answer::counted(plan.command, 0));
+    };
+    let statement = &*whole;
     let refusal = runner.fold(&plan.constants, plan.writes).map_err(|it| it.in_phase(values::Phase::Bind))?;
     plan.checks.iter().try_for_each(|check| runner.value(check, Inputs::default()).map(drop))?;
     let unsettled = std::mem::take(&mut carried.unsettled);

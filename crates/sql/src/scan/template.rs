@@ -135,7 +135,8 @@ pub fn query(
     writer.skip(end, end);
 
     if walk.only_asks_for_client() {
-        walk.names.other_tables |= !is_data || walk.names.catalog || names_stranger(text, tokens);
+        walk.names.other_tables |=
+            !is_data || walk.names.catalog && walk.sees_schemas || names_stranger(text, tokens);
     }
     let mut names = std::mem::take(&mut walk.names);
     // Only its database can tell a locked table's name.

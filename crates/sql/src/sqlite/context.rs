@@ -178,6 +178,10 @@ impl Context {
     /// The entries of the search path that exist.
     pub fn search_path(&self) -> Vec<&str> {
         match &self.naming.session {
+            // An empty image does not know which schemas there are, so the session has asked its database.
+            Some(session) if self.naming.sees_schemas && self.naming.leads == crate::Leads::Nowhere => {
+                session.path.iter().map(String::as_str).collect()
+            }
             _ if self.naming.sees_schemas => self
                 .path
                 .iter()

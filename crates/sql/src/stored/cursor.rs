@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use catalog::objects::Declared;
 use serde::{Deserialize, Serialize};
 use syntax::plpgsql::{Motion, Place, Rows, Sql, Typing, Var};
 use values::{Result, SqlError, Type, Value, fail};
@@ -51,6 +52,9 @@ impl Cursors {
     pub fn leave_to_session(self, connection: &Connection) -> Result<Vec<LeftOpen>> {
         let left = |(name, Cursor { shape, columns, rows, at, .. })| {
             let types = Vec::from_iter(shape.fields.iter().map(|field| field.1.ty));
+            // A query that its session has run comes with no plan.
+            let column = |(name, declared): &(String, Declared)| Column::new(name, declared.ty.oid(), -1);
+            let columns = columns.or_else(|| Some(shape.fields.iter().map(column).collect()));
             Ok(LeftOpen {
                 name,
                 rows: Answer { columns, ..run::answer_of(connection, &types, &rows)? },

@@ -19,6 +19,7 @@ use super::{
     frame::{Frame, Outcome},
     interpret::Flow,
     loops::Course,
+    prepare::opaque::OPAQUE,
 };
 use crate::{
     Answer, Arguments, Format,
@@ -140,7 +141,18 @@ impl<'a> Frame<'a> {
         let mut transaction = Subtransaction::begin(connection);
         let flow = self.run_to_pause();
         transaction.end(connection.context().running());
-        let Flow::Pause(awaited) = flow? else { return Ok(std::mem::take(&mut self.returned)) };
+        let flow = match flow {
+            // In PostgreSQL they would have run by now, and an error among them would have come first.
+            Err(error) if is_across && !connection.context().running().sequel.errands.is_empty() => {
+                let cause = connection.context().error.take();
+                let error = self.placed(cause.unwrap_or(error));
+                let error = postcard::to_stdvec(&error).expect("errors serialize");
+                connection.context().running().sequel.pause = Some((Awaited::Failure, error.into()));
+                return Ok(Vec::new());
+            }
+            flow => flow?,
+        };
+        let Flow::Pause(awaited) = flow else { return Ok(std::mem::take(&mut self.returned)) };
         if awaited == Awaited::Rollback {
             transaction.undo(connection)?;
         }
@@ -237,7 +249,7 @@ impl<'a> Frame<'a> {
         Ok(Some(if goes_on { Flow::On } else { Flow::Pause(Awaited::Answer) }))
     }
 
-    /// A value of another database's own type is its text.
+    /// A value of another database's own type is [its text](super::prepare::opaque).
     fn outcome_of(&self, answer: &Answer) -> Result<Outcome> {
         let known = |oid| {
             Type::scalars()
@@ -246,7 +258,7 @@ impl<'a> Frame<'a> {
                 .find(|ty| ty.oid() == oid && *ty != Type::Void && !ty.holds_records())
         };
         let field = |column: &crate::Column| {
-            (column.name.to_string(), Declared::plain(known(column.oid).unwrap_or(Type::Text)))
+            (column.name.to_string(), known(column.oid).map_or(OPAQUE, Declared::plain))
         };
         let fields = Vec::from_iter(answer.columns.iter().flat_map(|all| all.iter().map(field)));
         let env = &self.connection.context().env;

@@ -1,5 +1,7 @@
 //! Planning one statement of stored code, with the variables as its arguments.
 
+pub(super) mod opaque;
+
 use std::sync::Arc;
 
 use catalog::{Id, objects::Declared};
@@ -104,6 +106,9 @@ impl Prepared {
             Arc::new(Shape { fields: columns.iter().zip(&plan.types).map(field).collect(), ty: None })
         };
         let (shape, uses) = (plan.columns.as_ref().map(shape), taking.uses.take());
+        if uses.types.iter().any(|(_, datum)| opaque::has_opaque(datum, None)) {
+            opaque::check_uses(text, &variables)?;
+        }
         Ok(Self {
             plan,
             uses,

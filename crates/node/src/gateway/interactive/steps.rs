@@ -24,12 +24,23 @@ pub struct Steps {
     pub all: Vec<Step>,
     from: usize,
     marks: Vec<Mark>,
-    stops_writers: bool,
+    /// The first step that has taken a lock which stops writers, and has not been undone.
+    first_locker: Option<usize>,
+    has_locked: bool,
+    /// The next step has met a conflict, and may have taken its locks before that.
+    pub is_refused: bool,
 }
 
 impl Default for Steps {
     fn default() -> Self {
-        Self { all: Vec::new(), from: 0, marks: vec![Mark::default()], stops_writers: false }
+        Self {
+            all: Vec::new(),
+            from: 0,
+            marks: vec![Mark::default()],
+            first_locker: None,
+            has_locked: false,
+            is_refused: false,
+        }
     }
 }
 
@@ -38,7 +49,7 @@ impl Steps {
         let innermost = &self.marks[self.marks.len().saturating_sub(SAVED_IMAGES).max(1)..];
         Course {
             steps: self.all.len(),
-            stops_writers: self.stops_writers,
+            stops_writers: self.first_locker.is_some(),
             from: self.from,
             savepoints: innermost.iter().map(|mark| mark.from).collect(),
         }
@@ -49,7 +60,7 @@ impl Steps {
     }
 
     pub fn may_hold_locks(&self) -> bool {
-        self.stops_writers || self.may_write()
+        self.has_locked || self.may_write()
     }
 
     /// Whether the owner's latest image has been given up.
@@ -86,7 +97,9 @@ impl Steps {
             .chain(failure.iter().map(|it| (it, Flow::Failed)));
         for (mut statement, (answer, flow)) in statements.into_iter().zip(answers) {
             statement.note_answer(answer);
-            self.stops_writers |= !answer.locks.is_empty();
+            if !answer.locks.is_empty() {
+                (self.first_locker, self.has_locked) = (self.first_locker.or(Some(self.all.len())), true);
+            }
             (statement.savepoint, statement.flow) = (savepoint, flow);
             let outline = unheard.has(statement.seed).then(|| answer.outline()).flatten();
             self.all.push(Step { statement, digest: answer.digest(), outline, is_undone: false });
@@ -104,12 +117,14 @@ impl Steps {
         }
     }
 
-    /// Returns the steps that it undoes. They stay, since they too have told the client something.
+    /// Returns the steps whose locks it gives up, with one that was refused. They stay, since they too have told the client something.
     pub fn roll_back_to(&mut self, savepoint: u32) -> Option<std::ops::Range<usize>> {
-        let count = self.all.len();
-        let mark = Some(self.forget_marks_after(savepoint)).filter(|mark| mark.first_step < count)?;
+        let (count, is_refused) = (self.all.len(), std::mem::take(&mut self.is_refused));
+        let mark =
+            Some(self.forget_marks_after(savepoint)).filter(|mark| mark.first_step < count || is_refused)?;
         let undone = std::mem::replace(&mut mark.first_step, count + 1)..count;
         self.from = mark.from;
+        self.first_locker.take_if(|step| undone.contains(step));
         for step in &mut self.all[undone.clone()] {
             step.statement.undo_grants();
             step.is_undone = true;
@@ -121,7 +136,7 @@ impl Steps {
             outline: None,
             is_undone: false,
         });
-        Some(undone)
+        Some(undone.start..count + 1)
     }
 
     fn forget_marks_after(&mut self, savepoint: u32) -> &mut Mark {
