@@ -130,8 +130,6 @@ const TUNING: [&str; 14] = [
     "tcp_",
     "temp_buffers",
 ];
-/// All the names in its `pg_settings`. One that we lack is refused, and any other name is a mistake.
-const POSTGRES_SETTINGS: &str = include_str!("settings.txt");
 
 /// Whether a switch, a cost or an amount of memory is spelt as one. Ranges are not checked, since none changes anything here.
 fn fits_tuning(name: &str, value: &str) -> bool {
@@ -173,8 +171,7 @@ fn known(name: &str) -> Option<&'static (&'static str, &'static str, Kind)> {
 }
 
 fn is_tuning(name: &str) -> bool {
-    TUNING.iter().any(|family| name.starts_with(family))
-        && POSTGRES_SETTINGS.split_whitespace().any(|own| own == name)
+    TUNING.iter().any(|family| name.starts_with(family)) && sql::is_setting(name)
 }
 
 /// The name as PostgreSQL spells it, such as `TimeZone`.
@@ -617,8 +614,9 @@ pub fn invalid(name: &str, value: &str) -> SqlError {
     SqlError::new(SqlState::INVALID_PARAMETER, format!("invalid value for parameter \"{name}\": \"{value}\""))
 }
 
+/// One of PostgreSQL's that we lack is refused, and any other name is a mistake.
 fn unrecognized(name: &str) -> SqlError {
-    if POSTGRES_SETTINGS.split_whitespace().any(|setting| setting == name) {
+    if sql::is_setting(name) {
         return SqlError::unsupported(
             format_args!("the setting {name}"),
             "Leave it out: it has no meaning here.",

@@ -61,6 +61,7 @@ mod variables;
 pub mod window;
 mod worker;
 
+pub use ::catalog::postgres::is_setting;
 use ::catalog::{self, composite, namespace, objects};
 use ::syntax::{self, column_names, grammar};
 

@@ -8,6 +8,7 @@ mod cursors;
 mod defined;
 mod generated;
 mod generator;
+mod known_bugs;
 mod locking;
 mod names;
 mod pair;

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// How many requests the case has, and what went wrong.
-async fn play(servers: &Servers, number: u64, case: &str) -> Result<(usize, Vec<String>)> {
+pub async fn play(servers: &Servers, number: u64, case: &str) -> Result<(usize, Vec<String>)> {
     let (title, script) = case.split_once('\n').expect("a case has a title");
     let mut pair = match title.ends_with("(connected to it)") {
         true => servers.in_new_databases(number).await?,

@@ -18,6 +18,12 @@ fn records(text: &'static str) -> Vec<Vec<&'static str>> {
     })
 }
 
+/// Whether its `pg_settings` has this name.
+pub fn is_setting(name: &str) -> bool {
+    account::charge(100);
+    include_str!("settings.txt").split_whitespace().any(|own| own.eq_ignore_ascii_case(name))
+}
+
 type Records = LazyLock<Vec<Vec<&'static str>>>;
 
 /// Schema, name, oid, `relkind`, and each column as `name:type`, with a `!` if it is never NULL.

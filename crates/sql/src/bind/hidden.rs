@@ -72,6 +72,16 @@ impl Binder<'_> {
         Some(Field { reading, ..Field::new(name, Typed { is_locator: true, nullable: true, ..value }) })
     }
 
+    pub(super) fn check_locators_have_order(&self) -> Result<()> {
+        if self.has_keyed_locator.get() {
+            return Err(SqlError::unsupported(
+                "the order of ctid in a table with a primary key or partitions",
+                "Choose the rows by the key, or by a column with their time.",
+            ));
+        }
+        Ok(())
+    }
+
     /// For an expression that had so many `ctid`s among its operands.
     #[inline(never)]
     pub(super) fn check_locators(&self, expr: &Expr, count: usize, value: &mut Typed) -> Result<()> {
@@ -83,11 +93,8 @@ impl Binder<'_> {
             }
             _ => false,
         };
-        if asks_order && self.has_keyed_locator.get() {
-            return Err(SqlError::unsupported(
-                "the order of ctid in a table with a primary key or partitions",
-                "Choose the rows by the key, or by a column with their time.",
-            ));
+        if asks_order {
+            self.check_locators_have_order()?;
         }
         match expr {
             Expr::Nested(_) | Expr::Subquery(_) | Expr::Exists { .. } => {}

@@ -210,6 +210,9 @@ impl Binder<'_> {
     }
 
     pub(super) fn with_ranks(&self, key: SortKey) -> Result<SortKey> {
+        if key.value.is_locator {
+            self.check_locators_have_order()?;
+        }
         let ranks = self.ranks(key.value.ty)?;
         if ranks.is_some() && key.output.is_some() && key.value.volatility.is_volatile() {
             return Err(super::volatile::unrepeatable("in an enum that is both an output and a key"));

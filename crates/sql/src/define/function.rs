@@ -224,6 +224,10 @@ impl Definer<'_> {
         }
         let local = |name: &String| match &**name {
             "" | "$user" | catalog::temporary::PG_TEMP => Ok(name.clone()),
+            name if name.starts_with("pg_temp_") => Err(SqlError::unsupported(
+                "a temporary schema's own name in a function's search_path",
+                "Write pg_temp.",
+            )),
             name => context.local_schema(name).map(String::from),
         };
         written.iter().map(local).collect()

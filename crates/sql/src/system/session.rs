@@ -176,8 +176,7 @@ pub const BUILTINS: &[Builtin] = &[
             .find(|(own, _)| own.eq_ignore_ascii_case(name))
         {
             Some((_, value)) => Ok(value.datum()),
-            // Only the session knows which of PostgreSQL's we lack.
-            None if !name.contains('.') => syntax::refuse(format_args!("the setting {name}")),
+            None if crate::is_setting(name) => syntax::refuse(format_args!("the setting {name}")),
             None if arguments.get(1).is_some_and(Value::bool) => Ok(Value::Null),
             None => fail!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\""),
         }

@@ -23,3 +23,14 @@ CREATE TABLE bills (id int PRIMARY KEY) PARTITION BY HASH (id)
 CREATE TABLE every_bill PARTITION OF bills FOR VALUES WITH (MODULUS 1, REMAINDER 0)
 CREATE TABLE items (bill int); INSERT INTO bills VALUES (4); INSERT INTO items VALUES (4)
 ? ALTER TABLE items ADD FOREIGN KEY (bill) REFERENCES bills
+
+## A setting that no release has is missing, beside a table too
+CREATE TABLE t (n int); INSERT INTO t VALUES (1)
+SELECT n, current_setting('only_in_a_fork', true) FROM t
+SELECT n, current_setting('only_in_a_fork') FROM t
+
+## The order of ctid is never that of a key
+CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (2), (1); CREATE TABLE heap AS SELECT 3 - n AS n FROM generate_series(1, 2) n
+? SELECT id FROM t ORDER BY ctid LIMIT 1
+? SELECT array_agg(id ORDER BY ctid) FROM t
+SELECT n FROM heap ORDER BY ctid LIMIT 1
