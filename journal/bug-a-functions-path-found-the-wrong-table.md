@@ -11,7 +11,7 @@ After two schemas were swapped, another function went on writing to the retired 
 the other SET clauses, with its own counter (`own_paths`) and its own branches in four files, and it had never met temporary tables in a test.
 
 **Fix.** The path is an ordinary SET clause, a list of names. One function, `Catalog::path_of`, turns names into schemas for sessions, for `SET` in stored code and for each call.
-It is looked up after `SECURITY DEFINER` has changed the user, for the sake of `"$user"`. A missing schema is now accepted, as in PostgreSQL.
+It is looked up after `SECURITY DEFINER` has changed the user, for the sake of `"$user"`. The caller's is found again only once the user has changed back, which an independent test of the first fix showed to matter. A missing schema is now accepted, as in PostgreSQL.
 A call of such a function now splits a short string and walks the list of schemas. No other statement does more work.
 
 **Functions that are already stored** have lost the place of `pg_temp`, so we had to choose:

@@ -13,4 +13,7 @@ Found by an independent test of a3d88760, run by a model.
 
 The last needed a second step. SQLite tests such a condition early only if it has no subquery, and `WHERE NOT EXISTS (...)` is the usual form. So it is also written as a first entry of FROM.
 
+An independent test of the fix, run by a model, found two places where waiting was wrong. Beside an upsert the member saw its own statement's rows, and in a join it was skipped where PostgreSQL runs it.
+So a member waits only if no reader joins it and nothing upserts. In a join, PostgreSQL's choice follows its plan, and we always run it.
+
 **Test.** `answers/cases/turns.sql`.

@@ -151,6 +151,8 @@ pub struct Member {
     pub types: Vec<Type>,
     /// Whether anything reads its rows.
     pub needed: bool,
+    /// Whether it is plain to see when PostgreSQL would first read them. In a join that depends on its plan.
+    pub may_wait: bool,
 }
 
 pub enum Step {

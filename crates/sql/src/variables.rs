@@ -152,8 +152,8 @@ pub struct Variables<'a> {
     pub data: &'a [Datum],
     pub conflict: Conflict,
     pub transitions: &'a [Transition],
-    /// Set for a trigger's WHEN, whose names and constants are read as a definition's: whether its author's zone is UTC.
-    pub defined_in_utc: Option<bool>,
+    /// The statement is a trigger's condition, whose names were found when the trigger was made.
+    pub is_of_definition: bool,
 }
 
 /// A trigger's OLD TABLE or NEW TABLE.

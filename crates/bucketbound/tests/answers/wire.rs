@@ -193,7 +193,9 @@ impl Wire {
                 }
                 Message::CopyInResponse(_) => {
                     let mut output = BytesMut::new();
-                    frontend::CopyData::new(request.data.as_bytes())?.write(&mut output);
+                    for piece in request.data.as_bytes().chunks(1 << 20) {
+                        frontend::CopyData::new(piece)?.write(&mut output);
+                    }
                     frontend::copy_done(&mut output);
                     self.stream.write_all(&output).await?;
                 }

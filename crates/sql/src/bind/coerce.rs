@@ -116,9 +116,8 @@ impl Binder<'_> {
             && values::DateOrder::ALL
                 .into_iter()
                 .any(|order| in_order(order).ok().as_ref() != usual.as_ref().ok());
-        let defined_in_utc =
-            self.stored.or_else(|| self.variables?.variables.defined_in_utc).filter(|_| !self.is_in_function);
-        if by_order && defined_in_utc.is_none() {
+        let is_definition = self.stored.is_some() && !self.is_in_function;
+        if by_order && !is_definition {
             self.reads_in_zone |= !self.is_in_function;
             let value = self.read_at_each_run(text, ty)?;
             // PostgreSQL reads it at once, so it fails even if no row needs it.
@@ -139,7 +138,7 @@ impl Binder<'_> {
         let by_time = differs(YEAR_MICROSECONDS + 1, Zone::UTC);
         let by_zone = differs(0, Zone::named("Pacific/Chatham")?);
         // PostgreSQL reads a function's query at each call, and other definitions once.
-        match defined_in_utc {
+        match self.stored.filter(|_| !self.is_in_function) {
             None if by_time || by_zone => {
                 self.reads_in_zone |= by_zone && !self.is_in_function;
                 self.read_at_each_run(text, ty)
@@ -153,6 +152,7 @@ impl Binder<'_> {
     }
 
     fn read_at_each_run(&mut self, text: &str, ty: Type) -> Result<Typed> {
+        self.unsettled.extend((!self.is_in_function).then(|| (text.into(), ty)));
         let read = values::cast(Type::Text, ty, Typmod::NONE, Coercion::Explicit)?;
         Ok(self.apply(read, vec![Typed::constant(text.into(), Type::Text)]))
     }

@@ -618,7 +618,10 @@ impl Binder<'_> {
         if let Some(Callee::Own(object, function, arguments)) = self.callee(name, &arguments, names)? {
             syntax::refuse_any(&[(with_ordinality, "WITH ORDINALITY on a database's own function")])?;
             let column = alias.map_or_else(|| name.name.clone(), |alias| syntax::name(&alias.name));
-            let query = match self.must_interpret(object, function, &arguments) {
+            let is_for_each_row = is_lateral || self.references() > references;
+            let takes_turns =
+                is_for_each_row && self.writes_between_rows && super::inline::reads_afresh(function);
+            let query = match takes_turns || self.must_interpret(object, function, &arguments) {
                 true => {
                     let (handles, fields) =
                         self.interpreted_rows(object, function, &arguments, &column, comes_first)?;

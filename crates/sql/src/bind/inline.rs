@@ -46,9 +46,7 @@ fn is_opaque(function: &Function, query: &ast::Query) -> bool {
 /// Whether a function of one query sees what its caller's statement has written.
 pub(super) fn reads_afresh(function: &Function) -> bool {
     let has_source = |part: Met| matches!(part, Met::Factor(_));
-    function.volatility == 'v'
-        && matches!(function.returns, Returns::One(_))
-        && syntax::query(&function.query).is_ok_and(|query| query.has(has_source))
+    function.volatility == 'v' && syntax::query(&function.query).is_ok_and(|query| query.has(has_source))
 }
 
 /// Its body as one query, if it is that or only returns an expression.

@@ -140,8 +140,12 @@ impl<'a> Binder<'a> {
             return Ok((call(names::STORED_ROWS, &routine.symbol(), arguments), fields));
         }
         let step = Step::Call(routine, arguments.iter().cloned().map(Typed::into_scalar).collect());
-        self.first_call =
-            Some(Member { step, types: fields.iter().map(|it| it.value.ty).collect(), needed: true });
+        self.first_call = Some(Member {
+            step,
+            types: fields.iter().map(|it| it.value.ty).collect(),
+            needed: true,
+            may_wait: false,
+        });
         Ok((format!("{}(0)", names::MEMBER), fields))
     }
 
@@ -282,31 +286,29 @@ impl<'a> Binder<'a> {
             return Ok(None);
         }
         // Each row then goes through its tests and its outputs before the next.
-        let streams = matches!(select.from, [only] if only.joins.is_empty())
-            && (clauses.order.is_empty() && clauses.limit.is_none() && clauses.locks.is_empty())
-            && (select.group_by.is_empty() && select.having.is_none())
-            && !select.outputs.iter().any(|item| system::spans_rows(self.catalog, item));
+        let streams = self.can_take_turns(&clauses, &select, &late);
         let (mut conditions, early): (Vec<_>, Vec<_>) =
             (select.filter.into_iter().flat_map(conjuncts).cloned())
-                .partition(|it| streams && it.has(is_volatile) && !must_stay(it));
+                .partition(|it| streams && it.has(is_volatile) && self.needs_only_its_row(it));
+        // What stays in the query is worked out for the rows that those conditions reject too, so it must be only columns.
+        let is_tested_late = !conditions.is_empty();
+        let stays = |expr: &Expr| if is_tested_late { !is_name(expr) } else { expr.has(is_volatile) };
         let (mut inner, mut outputs, mut operands) = (query.clone(), Vec::new(), Vec::new());
         let SetExpr::Select(select) = &mut *inner.body else { unreachable!("it was matched above") };
-        if !conditions.is_empty() {
+        if is_tested_late {
             let both = |left, right| Expr::BinaryOp {
                 left: Box::new(left),
                 op: BinaryOperator::And,
                 right: Box::new(right),
             };
             select.selection = early.into_iter().reduce(both);
-            conditions
-                .iter_mut()
-                .for_each(|it| take_operands(it, &mut operands, |expr| expr.has(is_volatile)));
+            conditions.iter_mut().for_each(|it| take_operands(it, &mut operands, stays));
         }
         for (item, _) in select.projection.iter_mut().zip(late).filter(|(_, is_late)| *is_late) {
             let Some((name, mut expr)) = named(item).map(|(name, expr)| (name, expr.clone())) else {
                 return Ok(None);
             };
-            take_operands(&mut expr, &mut operands, |expr| expr.has(is_volatile));
+            take_operands(&mut expr, &mut operands, stays);
             *item = aliased(Expr::value(ast::Value::Null), format!("late {}", outputs.len()));
             outputs.push((name, expr));
         }
@@ -315,6 +317,36 @@ impl<'a> Binder<'a> {
             .projection
             .extend(operands.into_iter().enumerate().map(|(at, expr)| aliased(expr, operand(at))));
         self.late(&inner, count, &conditions, &outputs).map(Some)
+    }
+
+    /// Whether the query only picks rows of one table, and each output is a column or can be worked out `late` from columns.
+    fn can_take_turns(&self, clauses: &Clauses, select: &Select, late: &[bool]) -> bool {
+        let is_table = |it: Named| {
+            let found =
+                syntax::object_name(it.name).ok().and_then(|name| self.catalog.find(&name, &self.path));
+            it.arguments.is_none() && matches!(found, Some(catalog::Relation::Table(_)))
+        };
+        let fits = |(item, &is_late): (&SelectItem, &bool)| {
+            labelled(item)
+                .is_none_or(|(_, it)| if is_late { self.needs_only_its_row(it) } else { is_name(it) })
+        };
+        matches!(select.from, [only] if only.joins.is_empty() && Named::of(&only.relation).is_ok_and(is_table))
+            && (clauses.members.is_empty()
+                && clauses.order.is_empty()
+                && clauses.limit.is_none()
+                && clauses.locks.is_empty())
+            && (select.group_by.is_empty() && select.having.is_none())
+            && select.outputs.iter().zip(late).all(fits)
+    }
+
+    /// Whether it needs neither other rows nor its statement's snapshot.
+    fn needs_only_its_row(&self, expr: &Expr) -> bool {
+        let needs_more = |it: &Function| it.volatility == 's' || !it.guise.functions().is_empty();
+        !system::spans_rows(self.catalog, expr)
+            && !expr.has(|part| match part {
+                Met::Expr(Expr::Function(call)) => self.functions_named(&call.name).any(needs_more),
+                part => matches!(part, Met::Query(_) | Met::Expr(Expr::QualifiedWildcard(..))),
+            })
     }
 
     /// `SELECT * FROM f(...)`, or `SELECT f(...)` where that means the same.
@@ -496,6 +528,10 @@ fn named(item: &SelectItem) -> Option<(String, &Expr)> {
 
 fn aliased(expr: Expr, alias: String) -> SelectItem {
     SelectItem::ExprWithAlias { expr, alias: Ident::with_quote('"', alias) }
+}
+
+fn is_name(expr: &Expr) -> bool {
+    matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
 }
 
 fn operand(at: usize) -> String {

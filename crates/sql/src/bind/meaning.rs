@@ -42,9 +42,8 @@ impl Meanings {
         }
         for (table, trigger) in catalog.triggers().filter(|_| reach == Reach::Names) {
             let Some(text) = &trigger.condition else { continue };
-            let bound = super::trigger_condition(catalog, table, text, &Default::default()).ok();
-            let meaning =
-                bound.map(|it| Meaning { shape: without_names(&it.sql), used: it.used, types: Vec::new() });
+            let bound = super::trigger_condition(catalog, table, text).ok();
+            let meaning = bound.map(|it| Meaning { shape: String::new(), used: it.used, types: Vec::new() });
             all.0.insert((trigger.id, 0), (trigger.name.clone(), meaning));
         }
         for view in catalog.all_queries().filter(|view| reach.takes_in(catalog, view)) {

@@ -357,6 +357,8 @@ pub struct Binder<'a> {
     probes_locks: bool,
     table_locks: Vec<crate::locks::Wanted>,
     reads_in_zone: bool,
+    /// Each constant that is read at each run, since its meaning depends on the session or the time.
+    unsettled: Vec<(String, Type)>,
     sets_sequence: bool,
     takes_oid: bool,
     /// How many times a table of the catalogs has been named.
@@ -461,6 +463,7 @@ impl<'a> Binder<'a> {
             probes_locks: false,
             table_locks: Vec::new(),
             reads_in_zone: false,
+            unsettled: Vec::new(),
             sets_sequence: false,
             takes_oid: false,
             catalog_reads: 0,

@@ -40,7 +40,7 @@ impl<'a> Binder<'a> {
         let is_known =
             || self.authority.is_some() && self.demands.needs.iter().any(|need| need.object == schema);
         if (self.is_in_function
-            || self.stored.is_none() && self.variables.is_none_or(|it| it.variables.defined_in_utc.is_none()))
+            || self.stored.is_none() && !self.variables.is_some_and(|it| it.variables.is_of_definition))
             && Some(schema) != self.temporary
             && !is_known()
         {

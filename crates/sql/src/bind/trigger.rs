@@ -6,7 +6,7 @@ use syntax::{
     plpgsql::Conflict,
     walk::{Met, Walk},
 };
-use values::{Env, Result, Zone, fail};
+use values::{Result, Type, fail};
 
 use super::{Binder, Taking, writer::assignment};
 use crate::{
@@ -50,11 +50,11 @@ pub struct Condition {
     pub mentions: Vec<Mention>,
     /// The types and functions that it names.
     pub used: Vec<Part>,
-    pub sql: String,
+    /// The constants that each writer would read in its own way.
+    pub unsettled: Vec<(String, Type)>,
 }
 
-/// `env` is that of the session which defines it, or the default for one that is stored.
-pub fn trigger_condition(catalog: &Catalog, table: &Table, text: &str, env: &Env) -> Result<Condition> {
+pub fn trigger_condition(catalog: &Catalog, table: &Table, text: &str) -> Result<Condition> {
     let find = |parts: &[String]| Some((["new", "old"].iter().position(|it| *it == parts[0])?, 1));
     let (mut query, mut mentions) =
         (ast::Statement::Query(syntax::query(&format!("SELECT {text}"))?), Vec::new());
@@ -83,23 +83,18 @@ pub fn trigger_condition(catalog: &Catalog, table: &Table, text: &str, env: &Env
             data,
             conflict: Conflict::Error,
             transitions: &[],
-            defined_in_utc: Some(env.zone == Zone::UTC),
+            is_of_definition: true,
         },
         uses: Default::default(),
         takes_row: false,
     };
     taking.spell_out_rows(&mut query);
-    let mut binder = Binder {
-        variables: Some(&taking),
-        date_order: env.date_order,
-        ..Binder::new(catalog, STORED_PATH, &[])?
-    };
-    let mut sql = String::new();
+    let mut binder = Binder { variables: Some(&taking), ..Binder::new(catalog, STORED_PATH, &[])? };
     if let ast::Statement::Query(query) = &query
         && let SetExpr::Select(select) = &*query.body
         && let [SelectItem::UnnamedExpr(condition)] = &select.projection[..]
     {
-        sql = binder.condition(condition, "WHEN")?.sql;
+        binder.condition(condition, "WHEN")?;
     }
-    Ok(Condition { mentions, used: binder.used, sql })
+    Ok(Condition { mentions, used: binder.used, unsettled: binder.unsettled })
 }

@@ -29,6 +29,23 @@ pub struct Written<'e> {
 }
 
 impl<'e> Written<'e> {
+    /// Whether each of its readers has nothing else in its FROM.
+    pub fn is_never_joined_in(&self, whole: &ast::Statement) -> bool {
+        let mut alone = 0;
+        whole.has(|part| {
+            if let Met::Query(query) = part
+                && let SetExpr::Select(select) = &*query.body
+                && let [ast::TableWithJoins { relation: ast::TableFactor::Table { name, .. }, joins }] =
+                    &select.from[..]
+                && joins.is_empty()
+            {
+                alone += usize::from(matches!(syntax::qualified(name), Ok((None, own)) if own == self.name));
+            }
+            false
+        });
+        alone == mentions(whole, &self.name)
+    }
+
     pub fn of(cte: &'e ast::Cte) -> Result<Self> {
         let ast::Cte { alias, query, from: None, materialized, closing_paren_token: _ } = cte else {
             return foreign();

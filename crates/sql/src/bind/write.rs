@@ -131,6 +131,12 @@ impl<'a> Binder<'a> {
         for (member, table) in members.iter_mut().zip(&self.common_tables) {
             member.needed = table.references > 0 && !matches!(table.rows, Rows::Named(..));
         }
+        // An upsert changes its table as it goes, where a member must not see that.
+        let upserts =
+            |step: &Step| matches!(step, Step::Write(it) if matches!(it.kind, WriteKind::Insert(_, Some(_))));
+        if upserts(&step) || members.iter().any(|member| upserts(&member.step)) {
+            members.iter_mut().for_each(|member| member.may_wait = false);
+        }
         members.extend(self.first_call.take());
         Ok((command, Work::Steps(members, step), fields))
     }
@@ -205,7 +211,7 @@ impl<'a> Binder<'a> {
             }
         };
         let types = self.common_tables[index].fields.iter().map(|field| field.value.ty).collect();
-        members.push(Member { step, types, needed: true });
+        members.push(Member { step, types, needed: true, may_wait: member.is_never_joined_in(whole) });
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 
 use sqlparser::ast::{self, Expr};
 use syntax::walk::{Edit, Walk};
-use values::{Env, Type, Zone};
+use values::{Env, Result, SqlError, Type, Zone};
 
 use super::{Definer, regclass::literal};
 use crate::{catalog::Table, syntax};
@@ -26,20 +26,41 @@ impl Definer<'_> {
         }
     }
 
+    /// The text to store for a trigger's WHEN, which is bound anew for each writer. So every such constant is read now, `today` too.
+    pub(super) fn settled_condition(&self, table: &Table, written: &Expr) -> Result<String> {
+        let mut tree = self.qualified(written)?.into_owned();
+        let text = syntax::stored(&tree, syntax::expression)?;
+        let mut unsettled = crate::bind::trigger_condition(&self.catalog, table, &text)?.unsettled;
+        while let Some((text, ty)) = unsettled.first().cloned() {
+            let value = ty.parse_text(&text, &self.runner.connection.context().env)?;
+            let (mut places, settled) =
+                (0, ast::Value::SingleQuotedString(ty.to_text(&value, &Env::default())));
+            tree.edit(|part| {
+                let own = match part {
+                    Edit::Expr(Expr::Value(own)) => &mut own.value,
+                    Edit::Expr(Expr::TypedString(typed)) => &mut typed.value.value,
+                    _ => return,
+                };
+                if own.clone().into_string().as_ref() == Some(&text) {
+                    (*own, places) = (settled.clone(), places + 1);
+                }
+            });
+            if places == 0 || unsettled.extract_if(.., |it| it.0 == text && it.1 == ty).count() < places {
+                let hint = "Write the year first, and a time with its offset.";
+                return Err(SqlError::unsupported(format_args!("'{text}' in a trigger's condition"), hint));
+            }
+        }
+        syntax::stored(&tree, syntax::expression)
+    }
+
     /// Those that are cast, or are compared with a column of `table`.
     pub(super) fn respell_moments(&self, tree: &mut impl Walk, table: Option<&Table>) {
         let of_type = |written: &_| syntax::data_type(written).map_or(Type::Unknown, |(ty, _)| ty);
-        let named = |name: &ast::Ident| Some(table?.columns[table?.position(&syntax::name(name)).ok()?].ty);
-        let of_column = |expr: &Expr| {
-            let ty = match expr {
-                Expr::Identifier(name) => named(name),
-                // As in `OLD.day`.
-                Expr::CompoundIdentifier(parts) if let [row, name] = &parts[..] => {
-                    named(name).filter(|_| ["old", "new"].contains(&&*syntax::name(row)))
-                }
-                _ => None,
-            };
-            ty.unwrap_or(Type::Unknown)
+        let of_column = |expr: &Expr| match (expr, table) {
+            (Expr::Identifier(name), Some(table)) => {
+                table.position(&syntax::name(name)).map_or(Type::Unknown, |at| table.columns[at].ty)
+            }
+            _ => Type::Unknown,
         };
         tree.edit(|part| match part {
             Edit::ExprEnd(Expr::Cast { expr, data_type, kind: _, format: _ }) => {

@@ -450,7 +450,7 @@ impl Definer<'_> {
         }
         for (table, trigger) in self.catalog.triggers() {
             if let Some(text) = &trigger.condition {
-                crate::bind::trigger_condition(&self.catalog, table, text, &Default::default())?;
+                crate::bind::trigger_condition(&self.catalog, table, text)?;
             }
         }
         for view in self.catalog.all_queries() {

@@ -97,17 +97,10 @@ impl Definer<'_> {
             return refuse("a TRUNCATE trigger FOR EACH ROW");
         }
         condition.iter().try_for_each(|it| refuse_subquery(it, "a trigger's WHEN condition"))?;
-        let stored = |written: &Expr| {
-            let mut tree = written.clone();
-            self.respell_moments(&mut tree, Some(table));
-            syntax::stored(&*self.qualified(&tree)?, syntax::expression)
-        };
-        let condition = condition.as_deref().map(stored).transpose()?;
-        let bind = |text: &String| {
-            bind::trigger_condition(&self.catalog, table, text, &self.runner.connection.context().env)
-        };
-        let (fields, used) =
-            condition.as_ref().map(bind).transpose()?.map(|it| (it.mentions, it.used)).unwrap_or_default();
+        let condition = condition.as_deref().map(|it| self.settled_condition(table, it)).transpose()?;
+        let bound =
+            condition.as_ref().map(|it| bind::trigger_condition(&self.catalog, table, it)).transpose()?;
+        let (fields, used) = bound.map(|it| (it.mentions, it.used)).unwrap_or_default();
         for &(is_new, column) in &fields {
             let is_generated = |(at, own): (usize, &catalog::Column)| {
                 column.is_none_or(|it| it == at) && matches!(own.fill, Fill::Generated(_))

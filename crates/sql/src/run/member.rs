@@ -28,8 +28,8 @@ pub struct Query {
 
 impl MemberRows {
     /// `None` unless this member waits for its reader.
-    pub(super) fn put_off(runner: Runner, Member { step, types, .. }: &Member) -> Option<Self> {
-        let Step::Query(sql) = step else { return None };
+    pub(super) fn put_off(runner: Runner, Member { step, types, may_wait, .. }: &Member) -> Option<Self> {
+        let (Step::Query(sql), true) = (step, may_wait) else { return None };
         [names::STORED_VOLATILE, names::STORED_ROWS].iter().any(|name| sql.text.contains(name)).then(|| {
             let (arguments, parameters) = (runner.arguments.to_vec(), runner.types.to_vec());
             Self::Due(Query { sql: sql.clone(), types: types.clone(), arguments, parameters }.into())

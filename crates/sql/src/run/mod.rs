@@ -464,7 +464,7 @@ pub fn steps(
         (changer.listed, changer.locked) = (Some(Vec::new()), &plan.locked);
     }
     let (mut changes, mut unread) = (Vec::new(), Vec::new());
-    for member @ Member { step, types, needed } in members {
+    for member @ Member { step, types, needed, may_wait: _ } in members {
         if let Some(rows) = MemberRows::put_off(runner, member) {
             runner.connection.context().shelf.members.push(rows);
             continue;

@@ -145,7 +145,13 @@ pub(super) fn enter<T>(
     drop(context);
     let (name, ref function) = routine.find(&schema.catalog)?;
     let call = || enter_as_user(connection, &schema, (routine, name, function), run);
-    if function.lends_rights() { crate::permit::as_owner(connection, routine.id, call) } else { call() }
+    let done =
+        if function.lends_rights() { crate::permit::as_owner(connection, routine.id, call) } else { call() };
+    // Only now is "$user" the caller again. The call may have made a schema that its path has, such as the temporary one.
+    if function.lends_rights() || search_path::has_own_path(function) {
+        connection.context().find_path_again();
+    }
+    done
 }
 
 /// Comes once `current_user` is who the function runs as, whose schema its path may name.
@@ -171,8 +177,7 @@ fn enter_as_user<T>(
     context.running().cursors.are_shared |= compiled.shares_cursors;
     let outer_snapshot = context.running().overlap.enter(compiled.is_volatile);
     context.running().calls += 1;
-    let has_own_path = own_path.is_some();
-    let outer_clauses = (has_own_path || !function.settings.is_empty())
+    let outer_clauses = (own_path.is_some() || !function.settings.is_empty())
         .then(|| (context.running().clauses.len(), context.env.zone.clone()));
     if let Some(path) = own_path {
         context.path = path;
@@ -195,10 +200,6 @@ fn enter_as_user<T>(
         if function.settings.iter().any(|(name, _)| name == "timezone") {
             context.env.zone = zone;
         }
-    }
-    // The call may have made a schema that its caller's path has, such as the temporary one.
-    if has_own_path {
-        context.find_path_again();
     }
     done
 }
@@ -256,7 +257,7 @@ pub fn check_body(
             data: nulls,
             conflict: program.conflict,
             transitions: &[],
-            defined_in_utc: None,
+            is_of_definition: false,
         };
         if fragment.text.get(..4).is_some_and(|verb| verb.eq_ignore_ascii_case("set ")) {
             last = None;

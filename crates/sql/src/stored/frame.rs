@@ -103,7 +103,7 @@ impl<'a> Frame<'a> {
             find: &find,
             data: &self.data,
             conflict: program.conflict,
-            defined_in_utc: self.compiled.is_condition.then_some(true),
+            is_of_definition: self.compiled.is_condition,
             transitions: &self.transitions,
         };
         let prepared = Prepared::new(
@@ -162,7 +162,7 @@ impl<'a> Frame<'a> {
             find: &find,
             data: &data,
             conflict: Conflict::UseVariable,
-            defined_in_utc: None,
+            is_of_definition: false,
             transitions: &self.transitions,
         };
         let (mut lexer, mut tokens, mut last) =

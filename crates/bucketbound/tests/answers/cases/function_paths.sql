@@ -52,3 +52,12 @@ CREATE TABLE t (n int); CREATE UNIQUE INDEX ON t (doubled(n)); CREATE INDEX ON t
 INSERT INTO t VALUES (1), (2)
 INSERT INTO t VALUES (2)
 SELECT n FROM t WHERE doubled(n) = 4
+
+## A definer leaves its caller's path as it was (connected to it)
+CREATE ROLE paths_ann
+CREATE SCHEMA paths_ann; CREATE TABLE paths_ann.t (n int); CREATE TABLE t (n int); GRANT ALL ON SCHEMA paths_ann TO paths_ann; GRANT ALL ON paths_ann.t, t TO paths_ann
+CREATE FUNCTION lent() RETURNS int LANGUAGE plpgsql SECURITY DEFINER SET search_path = public AS 'BEGIN RETURN 1; END'
+CREATE FUNCTION twice() RETURNS void LANGUAGE plpgsql SET search_path FROM CURRENT AS 'BEGIN INSERT INTO t VALUES (1); PERFORM lent(); INSERT INTO t VALUES (2); END'
+SET ROLE paths_ann
+SELECT twice()
+SELECT count(*) FROM paths_ann.t

@@ -14,6 +14,8 @@ BEGIN; DO 'BEGIN PERFORM spend(purse, price) FROM wishes WHERE in_sql(purse) >= 
 ? SELECT spend(purse, price) FROM wishes WHERE in_sql(purse) >= price LIMIT 3
 ? WITH able AS (SELECT * FROM wishes WHERE in_code(purse) >= price) SELECT spend(purse, price) FROM able
 ? SELECT spend(w.purse, price) FROM wishes w JOIN (VALUES (1)) v (id) ON v.id = w.purse WHERE in_code(w.purse) >= price
+? SELECT spend(purse, price) FROM wishes, in_sql(purse) AS coins WHERE coins >= price
+? SELECT spend(purse, price) FROM wishes WHERE EXISTS (SELECT FROM in_sql(purse) AS coins WHERE coins >= price)
 CREATE TABLE bought (purse int, price int)
 CREATE FUNCTION buy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM spend(NEW.purse, NEW.price); RETURN NEW; END'
 CREATE TRIGGER buy BEFORE INSERT ON bought FOR EACH ROW EXECUTE FUNCTION buy()
@@ -25,6 +27,18 @@ INSERT INTO bought SELECT purse, price FROM wishes WHERE n = 1 AND in_sql(purse)
 UPDATE wishes SET is_granted = true WHERE n = 2 AND in_code(purse) >= price
 INSERT INTO bought VALUES (1, in_sql(1) / 2), (1, in_sql(1))
 TABLE purse
+
+## Nothing is worked out for a row that a function rejects (connected to it)
+CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 4), (2, 0), (3, 5); CREATE SEQUENCE numbers
+CREATE FUNCTION is_some(n int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN n <> 0; END'
+CREATE FUNCTION kept(n bigint) RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN n; END'
+CREATE FUNCTION added(a int, b int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN a + b; END'
+CREATE AGGREGATE summed(int) (sfunc = added, stype = int, initcond = 0); CREATE VIEW shares AS SELECT n, 20 / n AS share FROM t
+SELECT id, kept(nextval('numbers')), kept(20 / n), kept(coalesce(n, 0)::text::int) FROM t WHERE is_some(n) AND kept(40 / n) > 0
+SELECT kept(id), nextval('numbers'), 20 / n FROM t WHERE is_some(n)
+SELECT kept((SELECT 20 / u.n FROM t u WHERE u.id = t.id)) FROM t WHERE is_some(n)
+SELECT kept(share) FROM shares WHERE is_some(n)
+SELECT kept(summed(id)) FROM t WHERE is_some(n)
 
 ## What is chosen once may be changed for each row (connected to it)
 CREATE TABLE bills (id int PRIMARY KEY, is_paid boolean); INSERT INTO bills SELECT n, false FROM generate_series(1, 3) n
@@ -46,7 +60,10 @@ WITH next AS (SELECT draw() AS n) UPDATE tickets SET number = (SELECT n FROM nex
 WITH next AS (SELECT draw() AS n) UPDATE tickets SET number = number + (SELECT n FROM next) + (SELECT n FROM next)
 WITH next AS (SELECT draw() AS n) SELECT n, id FROM next, tickets WHERE id > 0 AND NOT EXISTS (SELECT FROM tickets WHERE id = 1)
 WITH next AS (SELECT draw() / 0 AS n) UPDATE tickets SET number = (SELECT n FROM next)
+WITH next AS (SELECT draw() AS n) UPDATE tickets SET number = n FROM next WHERE number < 0
 SELECT * FROM tally, tickets ORDER BY id
+CREATE FUNCTION kept(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN n; END'
+WITH before AS (SELECT kept(id) FROM tickets) INSERT INTO tickets VALUES (2, 0), (1, 0) ON CONFLICT (id) DO UPDATE SET number = (SELECT count(*) FROM before) RETURNING *
 
 ## What a deferred trigger defers waits for its end (connected to it)
 CREATE TABLE orders (n int); CREATE TABLE halves (n int); CREATE TABLE log (id serial, what text)
@@ -112,11 +129,13 @@ CREATE FUNCTION object() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE '%',
 SET DateStyle = 'ISO, DMY'; SET TimeZone = 'Australia/Sydney'
 CREATE TRIGGER by_day BEFORE UPDATE OF day ON books FOR EACH ROW WHEN (OLD.day < '03/04/2026') EXECUTE FUNCTION object()
 CREATE TRIGGER by_time BEFORE UPDATE OF at ON books FOR EACH ROW WHEN (OLD.at >= '2026-07-01') EXECUTE FUNCTION object()
+CREATE TRIGGER listed BEFORE DELETE ON books FOR EACH ROW WHEN (OLD.at IN ('2026-07-01 04:00') AND OLD.day < 'today' AND to_jsonb(OLD) ? 'n') EXECUTE FUNCTION object()
 SET DateStyle = 'ISO, MDY'; SET TimeZone = 'UTC'
 CREATE TRIGGER in_utc BEFORE UPDATE OF n ON books FOR EACH ROW WHEN (OLD.at < '2026-07-01') EXECUTE FUNCTION object()
 CREATE TRIGGER by_stage BEFORE UPDATE ON books FOR EACH ROW WHEN (OLD.stage = 'shut') EXECUTE FUNCTION object()
 UPDATE books SET day = day
 UPDATE books SET at = at
+DELETE FROM books
 SET TimeZone = 'Australia/Sydney'
 UPDATE books SET n = 2
 ? ALTER TYPE stage RENAME VALUE 'shut' TO 'closed'
