@@ -573,7 +573,7 @@ impl Backend for Client {
         {
             return vec![None];
         }
-        let roster = incarnation.members.roster();
+        let everyone = incarnation.peers.everyone();
         let ask = async |&node| match incarnation
             .peers
             .ask_promptly(node, Request::Sessions(inquiry.clone()))
@@ -584,7 +584,7 @@ impl Backend for Client {
         };
         let is_for_owners = matches!(inquiry, Inquiry::HeldAtOwners(_));
         futures::future::join_all(
-            roster.live.keys().filter(|&&node| is_for_owners || node != incarnation.me).map(ask),
+            everyone.iter().filter(|&&node| is_for_owners || node != incarnation.me).map(ask),
         )
         .await
     }

@@ -181,8 +181,8 @@ impl Feed for Reader {
 
 /// Returns whether every node now captures as the newest retention record says.
 async fn tell_everyone(node: &Incarnation) -> bool {
-    let roster = node.members.roster();
-    let responses = join_all(roster.live.keys().map(|&peer| node.peers.call(peer, Request::Capture))).await;
+    let responses =
+        join_all(node.peers.everyone().into_iter().map(|peer| node.peers.call(peer, Request::Capture))).await;
     responses.into_iter().all(|response| response.is_ok_and(|response| response.result.is_ok()))
 }
 

@@ -80,7 +80,7 @@ impl Follower {
     pub async fn begin(node: Arc<Incarnations>, database: Option<ShardId>) -> Result<Self, Refusal> {
         let departures = node.shared.departures.lock().len();
         let (database, sources) = match database {
-            None => (None, Vec::from_iter(node.current().members.roster().live.keys().copied())),
+            None => (None, node.current().peers.everyone()),
             Some(id) => loop {
                 match node.current().router.ask_owner(&id, Task::Exists, false, &Cancel::default()).await {
                     Ok((owner, Reply::Exists(found))) => {
@@ -100,9 +100,9 @@ impl Follower {
     /// Takes on the nodes that have joined, and fails for one that came and went while the session was busy.
     fn follow_roster(&mut self) -> Result<(), &'static str> {
         let is_new = |this: &Self, id| !this.finished.contains(id) && !this.sources.contains_key(id);
-        let (roster, shared) = (self.node.current().members.roster(), self.node.shared.clone());
+        let (everyone, shared) = (self.node.current().peers.everyone(), self.node.shared.clone());
         let departures = shared.departures.lock();
-        for id in roster.live.keys() {
+        for id in &everyone {
             if is_new(self, id) {
                 self.sources.insert(*id, Source::from_its_start());
             }
@@ -129,6 +129,10 @@ impl Follower {
             Some(News { items, through, clock, sequel }) => {
                 let (after, sequel) = (Some(through), Some(sequel));
                 *source = Source { after, items: items.into(), clock, sequel, is_polled: false };
+            }
+            // It has had no database, and we take it on from its start if it comes back.
+            None if self.database.is_none() && source.after.unwrap_or(0) == 0 && is_away(&self.node, id) => {
+                self.sources.remove(&id);
             }
             None if is_live(&self.node, id) => return Err(UNREACHABLE),
             // It went before the session had begun to listen.
@@ -212,6 +216,10 @@ fn is_live(node: &Incarnations, source: IncarnationId) -> bool {
     node.current().members.roster().live.contains_key(&source)
 }
 
+fn is_away(node: &Incarnations, source: IncarnationId) -> bool {
+    is_live(node, source) && !node.current().peers.counts(source)
+}
+
 async fn ask(node: Arc<Incarnations>, source: IncarnationId, poll: Poll) -> Option<News> {
     let (host, mut failing_since) = (&node.shared.host, None);
     loop {
@@ -219,7 +227,7 @@ async fn ask(node: Arc<Incarnations>, source: IncarnationId, poll: Poll) -> Opti
         let response = peers.call_cancellably(source, request, Some(&Cancel::default())).await;
         if let Ok(Ok(Reply::News(news))) = response.map(|response| response.result) {
             return Some(news);
-        } else if !is_live(&node, source)
+        } else if !node.current().peers.counts(source)
             || host.now() - *failing_since.get_or_insert(host.now()) > LONGEST_OUTAGE
         {
             return None;

@@ -12,7 +12,7 @@ use front::Cancel;
 use futures::FutureExt;
 use host::{Host, Instant, POLL_EVERY};
 use parking_lot::{Mutex, RwLock};
-use protocol::{Decisions, IncarnationId, Log, Members};
+use protocol::{Decisions, IncarnationId, Log, Member, Members};
 
 pub use super::call::CallError;
 use super::{
@@ -24,6 +24,9 @@ use super::{
     message::{Load, Notice, Reply, Request, Response},
 };
 use crate::shared::{Context, Shared};
+
+/// By then a node that only we cannot reach is being reached through another.
+const AWAY_AFTER: Duration = Duration::from_secs(8);
 
 /// Every so many ticks, we ping the peers that we are waiting for however much they say, and one other in turn.
 const TICKS_PER_PING: usize = 4;
@@ -181,6 +184,18 @@ impl Peers {
 
     pub fn is_answering(&self, node: IncarnationId) -> bool {
         self.is_connected(node) && !self.is_silent(node)
+    }
+
+    /// Whether a question for every node must be answered by this one. One that was replaced, and has stayed out of reach on
+    /// standby, holds no database, and is never replaced again. So nothing would end the wait for it.
+    pub fn counts(&self, node: IncarnationId) -> bool {
+        let is_away = |it: &Member| it.is_on_standby && self.silent_for(node, self.host.now()) >= AWAY_AFTER;
+        self.members.roster().live.get(&node).is_some_and(|member| !is_away(member))
+    }
+
+    /// All that [count](Self::counts), and we too.
+    pub fn everyone(&self) -> Vec<IncarnationId> {
+        self.members.roster().live.keys().copied().filter(|&node| self.counts(node)).collect()
     }
 
     pub fn is_silent(&self, node: IncarnationId) -> bool {

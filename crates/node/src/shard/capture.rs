@@ -3,15 +3,16 @@
 //! > **No write that lacks its rows is stamped after we have said that we capture.**
 //!
 //! Whoever begins to follow stores that in the retention record, and then tells every node in a later listing. A node that is
-//! not in that listing reads the record after its first heartbeat, and captures until then. `models/feed.py` checks this.
+//! not in that listing reads the record after its first heartbeat, and captures until then. So does one on standby, which
+//! may not be told, once it has enlisted. `models/feed.py` checks this.
 
 use std::{sync::Arc, time::Duration};
 
 use bucket::envelope::Corrupt;
-use host::Host;
+use host::{Host, TICK};
 use pages::Image;
 use parking_lot::Mutex;
-use protocol::Clock;
+use protocol::{Clock, Members};
 
 use super::open::Shards;
 use crate::shared::{Context, Shared};
@@ -31,8 +32,10 @@ pub struct Capture {
     shared: Arc<Shared>,
     host: Host,
     shards: Arc<Shards>,
-    /// Held from looking at the record to setting the switch, so that no older record has the last word.
-    turn: Mutex<()>,
+    members: Arc<Members>,
+    /// Whether we have read the record since we enlisted. The lock is held from looking at the record to setting the
+    /// switch, so that no older record has the last word.
+    is_in_step: Mutex<bool>,
 }
 
 impl Capture {
@@ -42,11 +45,15 @@ impl Capture {
             shared: cx.shared.clone(),
             host: cx.host.clone(),
             shards: shards.clone(),
-            turn: Mutex::default(),
+            members: cx.members.clone(),
+            is_in_step: Mutex::default(),
         })
     }
 
     pub async fn keep_in_step(self: Arc<Self>) {
+        while !self.members.has_enlisted() {
+            self.host.sleep(TICK).await;
+        }
         while self.heed_newest().await.is_err() {
             self.host.sleep(LOOK_EVERY).await;
         }
@@ -57,7 +64,9 @@ impl Capture {
     }
 
     pub async fn heed_newest(&self) -> Result<(), Corrupt> {
+        let has_enlisted = self.members.has_enlisted();
         self.shared.retention.newest().await?;
+        *self.is_in_step.lock() |= has_enlisted;
         self.heed_known();
         // A write looks at the switch and takes its stamp under this lock.
         self.shards.all().iter().for_each(|shard| drop(shard.state.lock()));
@@ -65,7 +74,7 @@ impl Capture {
     }
 
     fn heed_known(&self) {
-        let _turn = self.turn.lock();
-        self.shared.engine.capture.set(self.shared.retention.following().is_some());
+        let is_in_step = self.is_in_step.lock();
+        self.shared.engine.capture.set(self.shared.retention.following().is_some() || !*is_in_step);
     }
 }

@@ -53,6 +53,41 @@ pub async fn idle_databases_open_while_the_heartbeats_are_throttled(cluster: &Cl
     try_join_all(closed.into_iter().map(open)).await.map(drop)
 }
 
+/// It is replaced, and then stays on standby with its heartbeat going, for as long as the cut lasts.
+pub async fn nothing_waits_for_a_node_that_stays_cut_off(cluster: &Cluster) -> Step {
+    cluster.sleep(secs(4)).await;
+    let [_, other, cut] = cluster.cast()?;
+    let mut holder = cluster.log_in_to(cut, "d0").await.map_err(|_| Halt::Astray)?;
+    holder.query("SELECT pg_advisory_lock(1)").await.map_err(|_| Halt::Astray)?;
+    cluster.set_isolated(cut, true);
+    cluster.sleep(secs(15)).await;
+    let (database, sql) = cluster.dice.pick(&[
+        ("d0", "SELECT pg_advisory_lock(1)"),
+        ("postgres", "LISTEN paid"),
+        ("postgres", "SELECT pg_create_logical_replication_slot('fleet', 'pgoutput')"),
+    ]);
+    let mut session = cluster.log_in_to(other, database).await.map_err(|_| Halt::Astray)?;
+    match cluster.world.timeout(secs(10), session.query(sql)).await {
+        Some(Ok(_)) => {}
+        ended => return Err(Halt::Wrong(format!("{sql} ended with {ended:?}"))),
+    }
+    if !sql.starts_with("LISTEN") {
+        return Ok(());
+    }
+    // Once the node is back, it takes databases again, and the listener must hear those too.
+    cluster.set_isolated(cut, false);
+    cluster.workload.start();
+    cluster.sleep(secs(15)).await;
+    for database in cluster.databases() {
+        let mut sender = cluster.log_in_to(other, &format!("d{database}")).await.map_err(|_| Halt::Astray)?;
+        sender.query("NOTIFY paid").await.map_err(|_| Halt::Astray)?;
+    }
+    cluster.sleep(secs(3)).await;
+    let heard = session.query("SELECT").await.map(|_| session.notifications.len());
+    let has_all = heard.as_ref().is_ok_and(|&heard| heard == cluster.databases().len());
+    has_all.then_some(()).ok_or_else(|| Halt::Wrong(format!("the listener heard {heard:?}")))
+}
+
 /// Databases 0 and 3 are in one group, whose home comes back while a write to the second is crossing a narrow link.
 pub async fn a_handover_does_not_wait_for_a_neighbours_upload(cluster: &Cluster) -> Step {
     create_blobs(cluster).await?;

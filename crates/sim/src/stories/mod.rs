@@ -168,6 +168,7 @@ pub const STORIES: &[Story] = &stories![
         watched_trio(setup);
         (setup.node.snapshot_after, setup.node.clean_up_after) = (millis(500), millis(150));
     },
+    bystanders::nothing_waits_for_a_node_that_stays_cut_off in watched_trio,
     bystanders::a_handover_does_not_wait_for_a_neighbours_upload in gray::with_room_for_megabytes,
     losses::the_bucket_loses_one_object in losses::prepare,
     markers::every_node_restarts_among_delete_markers in markers::prepare,
