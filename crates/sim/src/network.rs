@@ -57,6 +57,8 @@ struct State {
     rejected: Set<(usize, usize)>,
     filtered: Set<usize>,
     lags: Map<usize, Duration>,
+    /// By the two ends of a link, the lower first.
+    link_lags: Map<(usize, usize), Duration>,
     /// Until when a node's attempts to connect are held up.
     delayed: Map<usize, Duration>,
 }
@@ -174,14 +176,22 @@ impl Wires {
         }
     }
 
+    /// Slows the messages between two nodes, each way.
+    pub fn set_link_lag(&self, one: usize, other: usize, lag: Duration) {
+        self.state.lock().link_lags.insert((one.min(other), one.max(other)), lag);
+    }
+
     fn is_cut(&self, from: usize, to: usize) -> bool {
         self.state.lock().cuts.contains(&(from, to))
     }
 
     fn lag(&self, from: usize, to: usize) -> Duration {
-        let lags = &self.state.lock().lags;
+        let State { lags, link_lags, .. } = &*self.state.lock();
         let between_peers = [from, to].into_iter().filter(|_| from != CLIENTS && to != CLIENTS);
-        between_peers.filter_map(|node| lags.get(&node)).sum()
+        between_peers
+            .filter_map(|node| lags.get(&node))
+            .chain(link_lags.get(&(from.min(to), from.max(to))))
+            .sum()
     }
 
     fn delay(&self) -> Duration {

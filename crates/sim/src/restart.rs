@@ -17,6 +17,7 @@ use lab::{
     bucket::Capacity,
     client::{Answer, Connection, Failure, Statement, Style},
 };
+use node::NodeId;
 use stores::Latency;
 use tokio::sync::Semaphore;
 
@@ -28,7 +29,7 @@ const PATIENCE: Duration = secs(30);
 /// The time that one line of the timeline covers.
 const STEP: Duration = secs(3);
 /// The kinds of object whose bytes it shows.
-const KINDS: [&str; 6] = ["/log/", "/segment/", "/truncation/", "/image/", "/db/", ""];
+const KINDS: [&str; 6] = ["/log/", "/segment/", "/lease/", "/image/", "/db/", ""];
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 enum Round {
@@ -58,6 +59,11 @@ pub struct Restart {
     /// Milliseconds from a kill until the nodes are started again
     #[arg(long, default_value_t = 1000)]
     down_millis: u64,
+    /// The bucket's connections at the full size, or 0 for no limit
+    #[arg(long, default_value_t = 4000)]
+    connection_limit: usize,
+    #[arg(long, default_value = "20-80ms")]
+    latency: Latency,
     #[arg(long, default_value_t = 0)]
     seed: u64,
 }
@@ -71,50 +77,63 @@ struct Line {
     /// For one of the load's connections.
     longest_queue: Duration,
     longest_try: Duration,
+    /// From when a transaction was due until any that uses its database had an answer.
     longest_outage: Duration,
     /// How many databases have yet to answer the question that each is asked.
     unasked: usize,
+    requests: Census,
     bytes: Census,
 }
 
 pub struct Timeline(Vec<(Round, Vec<Line>)>);
 
 impl Timeline {
-    /// From when a transaction was due until any that uses its database had an answer. That counts the client's own queue.
-    pub fn longest_outage(&self) -> Duration {
-        self.0.iter().flat_map(|(_, lines)| lines).map(|line| line.longest_outage).max().unwrap_or_default()
+    /// How many transactions had no answer 30 s after they were due. That counts the clients' own queue.
+    pub fn given_up(&self) -> usize {
+        self.0.iter().flat_map(|(_, lines)| lines).map(|line| line.given_up).sum()
     }
+
+    /// By when every database had answered after a kill, in the slowest round.
+    pub fn all_answered_by(&self) -> Duration {
+        self.0.iter().map(|(_, lines)| all_answered_by(lines)).max().unwrap_or_default()
+    }
+}
+
+fn all_answered_by(lines: &[Line]) -> Duration {
+    STEP * (1 + lines.iter().filter(|line| line.unasked > 0).count() as u32)
 }
 
 impl fmt::Display for Timeline {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         for (round, lines) in &self.0 {
             write!(f, "{round:?}\n   s  tx/s refused given-up unasked queue   try outage")?;
-            writeln!(f, " | kB/s read, and written, of {KINDS:?}")?;
+            writeln!(f, " | reads/s, kB/s read, and kB/s written, of {KINDS:?}")?;
             for (step, line) in (1..).zip(lines) {
                 let Line { answered, refused, given_up, unasked, .. } = line;
                 let (at, rate) = ((STEP * step).as_secs(), *answered as u64 / STEP.as_secs());
                 write!(f, "{at:4} {rate:5} {refused:7} {given_up:8} {unasked:7}")?;
                 let waits = [line.longest_queue, line.longest_try, line.longest_outage];
                 waits.iter().try_for_each(|wait| write!(f, " {:5.1}", wait.as_secs_f64()))?;
-                for verbs in [[Verb::Get, Verb::List], [Verb::Put, Verb::Create]] {
-                    write!(f, "  |")?;
+                let (reads, writes) = ([Verb::Get, Verb::List], [Verb::Put, Verb::Create]);
+                for (census, verbs, unit) in
+                    [(&line.requests, reads, 1), (&line.bytes, reads, 1000), (&line.bytes, writes, 1000)]
+                {
+                    write!(f, " |")?;
                     for kind in KINDS {
-                        let bytes: u64 = verbs.iter().filter_map(|&verb| line.bytes.get(&(verb, kind))).sum();
-                        write!(f, " {:5}", bytes / STEP.as_millis() as u64)?;
+                        let sum: u64 = verbs.iter().filter_map(|&verb| census.get(&(verb, kind))).sum();
+                        write!(f, " {:4}", sum / unit / STEP.as_secs())?;
                     }
                 }
                 writeln!(f)?;
             }
         }
         for (round, lines) in &self.0 {
-            let seconds = |steps: usize| STEP.as_secs() * steps as u64;
-            let asked = seconds(1 + lines.iter().filter(|line| line.unasked > 0).count());
+            let (asked, took) = (all_answered_by(lines).as_secs(), STEP.as_secs() * lines.len() as u64);
             let outage = lines.iter().map(|line| line.longest_outage).max().unwrap_or_default();
             let [refused, given_up] = [|it: &Line| it.refused, |it: &Line| it.given_up]
                 .map(|of| lines.iter().map(of).sum::<usize>());
             write!(f, "{round:?}: all had answered by {asked} s, the longest outage was {outage:.1?}, ")?;
-            writeln!(f, "{refused} were refused and {given_up} given up, in {} s", seconds(lines.len()))?;
+            writeln!(f, "{refused} were refused and {given_up} given up, in {took} s")?;
         }
         Ok(())
     }
@@ -126,7 +145,7 @@ impl Restart {
         let executor = Executor::new(self.seed);
         let mut setup = Setup::draw(&executor.dice);
         watched_trio(&mut setup);
-        (setup.running, setup.shape.nodes, setup.bucket_latency) = (self.nodes, self.nodes, Latency::S3);
+        (setup.running, setup.shape.nodes, setup.bucket_latency) = (self.nodes, self.nodes, self.latency);
         (setup.cache_bytes, setup.memory_bytes) = (1 << 30, 4 << 30);
         executor.make_work_free();
         let cluster = Cluster::new(&executor, setup);
@@ -141,7 +160,7 @@ impl Restart {
     }
 
     async fn measure(&self, cluster: &Cluster) -> Result<Timeline, String> {
-        join_all(cluster.machines().map(|node| cluster.join(node))).await;
+        start_all(cluster).await;
         let merchants = self.share_of(40_000);
         let flags = format!("--nodes 1 --merchants {merchants} --customers {}", self.share_of(18_000_000));
         let options = Options::from_flags(&flags).map_err(|error| error.to_string())?;
@@ -183,11 +202,11 @@ impl Restart {
             cluster.machines().for_each(|node| cluster.kill(node));
             [&load.pool, &load.askers].iter().for_each(|pool| pool.idle.borrow_mut().clear());
             cluster.sleep(millis(self.down_millis)).await;
-            join_all(cluster.machines().map(|node| cluster.join(node))).await;
+            start_all(cluster).await;
         };
         cluster.bucket.link.resize(Capacity {
             bandwidth: Some(bandwidth),
-            connection_limit: Some(self.share_of(4000) as u64),
+            connection_limit: Some(self.share_of(self.connection_limit) as u64),
             slow_sixth: (round == Round::Slow).then_some(bandwidth / 10),
             ..Capacity::default()
         });
@@ -207,11 +226,14 @@ impl Restart {
             let (mut lines, mut has_caught_up) = (Vec::new(), false);
             load.line.take();
             while !has_caught_up && STEP * (lines.len() as u32) < secs(self.round_limit) {
-                let before = cluster.bucket.bytes();
+                let before = [cluster.bucket.census(), cluster.bucket.bytes()];
                 cluster.sleep(STEP).await;
-                let mut line =
-                    Line { unasked: load.unasked.get(), bytes: cluster.bucket.bytes(), ..load.line.take() };
-                line.bytes.iter_mut().for_each(|(kind, bytes)| *bytes -= before.get(kind).unwrap_or(&0));
+                let mut after = [cluster.bucket.census(), cluster.bucket.bytes()];
+                for (after, before) in after.iter_mut().zip(before) {
+                    after.iter_mut().for_each(|(kind, count)| *count -= before.get(kind).unwrap_or(&0));
+                }
+                let [requests, bytes] = after;
+                let line = Line { unasked: load.unasked.get(), requests, bytes, ..load.line.take() };
                 has_caught_up = line.unasked == 0 && line.answered > 0 && line.longest_queue < secs(1);
                 lines.push(line);
             }
@@ -223,6 +245,12 @@ impl Restart {
             failed = recover => failed,
         }
     }
+}
+
+/// A node with an empty disk takes its id from its address, and so is home to the same groups as before.
+async fn start_all(cluster: &Cluster) {
+    cluster.machines().for_each(|node| cluster.start_as(node, NodeId::of_address(&node.to_string())));
+    join_all(cluster.machines().map(|node| cluster.join(node))).await;
 }
 
 /// Connections to nodes at random, handed out first come, first served.
