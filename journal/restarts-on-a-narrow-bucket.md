@@ -37,3 +37,56 @@ Now, while the bucket is limiting our rate, a miss fetches 128 KB for the disk t
 A fraction is too hard on it, since there are 4,096 groups to claim at any size.
 
 `scale` also could not start on a machine whose outgoing ports begin at 16,384, since it chooses its own below 32,000.
+
+## In the simulator
+
+`sim restart` plays the same rounds with the benchmark's own data, transactions, checks and client habits, at 2% of the size on three nodes. It prints where every 3 s went, and takes two minutes of one core. Work takes no time in it.
+
+```sh
+cargo run --profile quick -p sim -- restart
+cargo run --profile quick -p sim -- restart --percent 1 --rounds twice --down-millis 4000 --round-limit 48    # the small case in CI
+```
+
+| Round | Longest outage, four seeds (s) | [At the full size](runs-at-scale.md#restarting-every-node) |
+|---|---|---|
+| `empty` | 8.9 to 10.4 | 13 |
+| `twice` | 18.6 to 20.0 | 36 |
+| `slow`, as the third round | 17.2 to 28.9, and two seeds gave transactions up | 62 |
+| `twice`, at 1%, with nodes that take 11 s in all to accept connections | 25.2 to 30.5, and every seed gave 9 to 41 transactions up | 36 at a half, where they took as long |
+
+No answer was wrong. In these runs every database had answered within 24 s of the first kill. **What passes 30 s is a transaction's wait in the clients' own queue, taken twice.**
+
+**Where the seconds go,** in `twice` with seed 0:
+
+| Seconds | What happens | The limit |
+|---|---|---|
+| 0 to 5 | The nodes are down twice. All that the first lives had read is lost | How soon a process starts |
+| 5 to 18 | 800 databases are opened, with about 22 MB of segments, manifests and pages. The load commits a quarter of its rate or less, so its queue grows to 15 s | Requests: about 900 small reads a second, beside the writes, on 80 connections. The link is half empty after the first 3 s |
+| 18 to 84 | The queue drains at a sixth or so above the offered rate | The link, which is full of pages for cold caches |
+
+A transaction that is refused goes to the back of that queue. So one is given up if it is refused while the queue is already long, and the queue is over 15 s when it comes round again. Refusals end once no takeover takes 4 s.
+In `slow` that was 12 s after the kill, and the 12 that were given up were so at 30 to 33 s. It matters much which logs and segments happen to lie on the slow server.
+Segments are about half of the bytes until every database is open. In one run the load never caught up in `slow`, because logs, segments and snapshots together upload about 2.5 MB/s, and a sixth of that is more than the slow server carries.
+
+**What we tried there.** Each was a switch of one line, and none is kept.
+
+| Change | Seeds | `twice` (s) | `slow` (s), and transactions given up |
+|---|---|---|---|
+| None | 4 | 18.6 to 20.0 | 17.2, 18.8, 26.2, 28.9. Two seeds gave up 12 and 293 |
+| Snapshots at a quarter of `snapshot_bytes` | 4 | 17.6 to 20.5 | 11.8, 18.9, 21.6, 21.6. None |
+| Snapshots do not give way to reads | 4 | 17.9 to 19.0 | 18.0, 19.5, 26.3, 29.1. Two seeds gave up 16 and 32 |
+| No holding back of prompt answers | 1 | 18.2 | 42.7, and 170 |
+| Segments in blocks while connections are scarce | 1 | 24.7 | 43.7, and 870 |
+| No limit on the bucket's connections | 1 | 18.5 | 44.7, and 9,798 |
+| Reads are not narrowed while rationed | 1 | `empty` alone took 53 s | |
+
+Only the first looks like a gain, and four seeds are too few for `slow`. It would cost more snapshots of every busy database at all times, which we have not measured. None of them moves `twice`.
+
+**What to try next.**
+
+1. Shorter logs for the busiest databases, as above, over twenty seeds and with its cost in uploads.
+2. Why real nodes take 10 s to accept connections. That figure runs from the first kill, so it includes both starts, the emptying of the disks and the 3 s between. With 5 s the simulator keeps the promise, and with 11 it does not. The simulator leaves out a node's checks of the bucket at its start.
+3. Fewer requests for each takeover, since connections are the limit while databases are being opened.
+
+The bursts of refusals after a minute did not show here, except once at the end of a `slow` round that had fallen 30 s behind.
+The tests are `known_bug_a_second_restart_makes_the_month_end_give_transactions_up` and `the_month_end_gives_nothing_up_when_every_node_restarts`, in `sim/tests/restarts.rs`.

@@ -7,11 +7,12 @@ use std::{
     time::Duration,
 };
 
+use clap::Parser;
 use futures::future::{LocalBoxFuture, join_all, try_join_all};
 use lab::bucket::Capacity;
 use node::NodeId;
 use protocol::keys::DirectoryKey;
-use sim::{Cluster, Effect, Halt, Requests, Setup, Story, leases_of};
+use sim::{Cluster, Effect, Halt, Requests, Restart, Setup, Story, Timeline, leases_of};
 
 type Play = fn(&Cluster) -> LocalBoxFuture<'_, Result<(), Halt>>;
 
@@ -54,6 +55,28 @@ async fn create(cluster: &Cluster, name: &str, rows: u32) -> Result<(), Halt> {
 async fn restart_all(cluster: &Cluster) {
     cluster.machines().for_each(|node| cluster.kill(node));
     join_all(cluster.machines().map(|node| cluster.join(node))).await;
+}
+
+/// Fails if an answer is wrong.
+fn restart_a_hundredth(flags: &str) -> Timeline {
+    Restart::parse_from(format!("restart --percent 1 {flags}").split(' ')).run().unwrap()
+}
+
+#[test]
+fn the_month_end_gives_nothing_up_when_every_node_restarts() {
+    let timeline = restart_a_hundredth("--rounds empty --round-limit 45");
+    assert!(timeline.all_answered_by() <= 21 * SECOND && timeline.given_up() == 0, "{timeline}");
+}
+
+/// The nodes take 11 s in all to accept connections, as they did when real ones missed the 30 s.
+#[test]
+#[should_panic(expected = "transactions waited for over 30 s")]
+fn known_bug_a_second_restart_makes_the_month_end_give_transactions_up() {
+    for seed in 0..8 {
+        let timeline =
+            restart_a_hundredth(&format!("--rounds twice --down-millis 4000 --round-limit 48 --seed {seed}"));
+        assert_eq!(timeline.given_up(), 0, "transactions waited for over 30 s:\n{timeline}");
+    }
 }
 
 /// One query in four is for a database that is still closed, and the link opens about 40 of those a second. If the

@@ -356,3 +356,46 @@ fn a_voter_that_is_cut_from_the_bucket_after_an_overload_soon_gives_up() {
         Box::pin(spare_bystanders_after_an_overload(cluster, 4 * SECOND, 2 * SECOND, cut))
     });
 }
+
+/// A cut link is gone round within seconds. This one is too slow for a payment's deadlines, and is kept.
+#[test]
+#[should_panic(expected = "a payment beside a slow link took over 20s")]
+fn known_bug_one_slow_link_stops_payments() {
+    holds(prepare, 30, |cluster| {
+        Box::pin(async move {
+            let mut client = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
+            let tables = cluster.databases().map(|it| format!("CREATE TABLE d{it}.paid (cents INT);"));
+            client.query(&String::from_iter(tables)).await.map_err(|_| Halt::Astray)?;
+            cluster.sleep(4 * SECOND).await;
+            cluster.wires.set_link_lag(0, 1, SECOND * 3 / 5);
+            let ends = cluster.world.now() + 30 * SECOND;
+            let payer = async |database: u32| {
+                let node = cluster.owner(database).ok_or(Halt::Astray)?;
+                let legs = [database, database + 1].map(|it| format!("INSERT INTO d{it}.paid VALUES (1);"));
+                let pays =
+                    async || async { cluster.log_in(node).await?.query(&legs.concat()).await }.await.is_ok();
+                while cluster.world.now() < ends {
+                    let pay = cluster.until(30 * SECOND, pays);
+                    within(cluster, 20 * SECOND, "a payment beside a slow link", pay).await?;
+                    cluster.sleep(SECOND / 5).await;
+                }
+                Ok(())
+            };
+            let paid = try_join_all(cluster.databases().step_by(2).map(payer)).await;
+            cluster.wires.set_link_lag(0, 1, Duration::ZERO);
+            paid.map(drop)
+        })
+    });
+}
+
+/// About one of these storms in 150 has such a node.
+#[test]
+#[should_panic(expected = "a healthy node was replaced")]
+fn known_bug_a_healthy_node_is_replaced() {
+    let mut found = None;
+    Story::named("storm_of_lasting_faults").unwrap().sweep(0..3000, 8, |report| {
+        found = found.or((report.wrongly_replaced > 0).then_some(report.seed));
+        if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    assert!(found.is_none(), "a healthy node was replaced, under seed {found:?}");
+}
