@@ -141,7 +141,8 @@ pub(crate) async fn read_chunk(
 /// Decodes a whole segment for the audit. Only a truncation point records where the index ends, and there
 /// may be none for this segment, so we search for the header of the first frame.
 pub(crate) fn decode(key: &str, id: u64, body: &Bytes) -> Result<Vec<Entry>, Corrupt> {
-    let frame_starts = (4..body.len()).filter(|&at| body[at..].starts_with(&body[..4]));
+    // Only its magic is the index's own, since it may have been encoded before an upgrade.
+    let frame_starts = (4..body.len()).filter(|&at| body[at..].starts_with(&body[..3]));
     let read =
         |start: usize| Some((start as u64 - 4, envelope::unwrap::<Index>(key, &body[..start - 4]).ok()?));
     let found = frame_starts.take(16).find_map(read);
@@ -178,20 +179,32 @@ mod tests {
     use super::*;
     use crate::names::{Epoch, Position};
 
+    /// A frame is encoded once, and a merge after an upgrade puts it behind an index of the new format.
+    #[test]
+    fn an_index_is_found_before_a_frame_of_an_earlier_format() {
+        let mut frame = Frame::of(&[entry("one")]);
+        let (format, packed) = (bucket::format::active() - 1, &frame.bytes[envelope::HEADER..]);
+        frame.bytes =
+            [&frame.bytes[..3], &[format], &envelope::checksum(format, packed), packed].concat().into();
+        let (_, _, body) = encode(7, &Frames::from([(ShardId("one".into()), vec![frame])]));
+        assert_eq!(decode("key", 7, &body).unwrap().len(), 1);
+    }
+
+    fn entry(shard: &str) -> Entry {
+        let (version, base) = (Version { epoch: Epoch(0), counter: 1 }, Version::default());
+        Entry {
+            shard: ShardId(shard.into()),
+            version,
+            base,
+            settled: base,
+            prepare: None,
+            stamp: Default::default(),
+            delta: "x".into(),
+        }
+    }
+
     #[test]
     fn no_bit_can_change_unnoticed() {
-        let entry = |shard: &str| {
-            let (version, base) = (Version { epoch: Epoch(0), counter: 1 }, Version::default());
-            Entry {
-                shard: ShardId(shard.into()),
-                version,
-                base,
-                settled: base,
-                prepare: None,
-                stamp: Default::default(),
-                delta: "x".into(),
-            }
-        };
         let entries = vec![entry("one"), entry("other")];
         let batch = Batch {
             writer: IncarnationId(1),
