@@ -106,7 +106,8 @@ pub fn is_conflict(error: &SqlError) -> bool {
 /// What the client may now be told.
 #[derive(Debug, Default)]
 pub struct Outcome {
-    /// One for each statement before the error. None come with 40001, 40003 or a cancellation.
+    /// One for each statement before the error. None come with 40001, 40003 or a cancellation. Any beyond the last
+    /// statement's have what the commit's deferred triggers raised and drew.
     pub answers: Vec<Answer>,
     /// If every statement has its answer, the error belongs to the commit.
     pub error: Option<SqlError>,

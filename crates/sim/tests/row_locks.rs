@@ -1,5 +1,6 @@
 //! FOR UPDATE and its kin, between the connections of a calm cluster.
 
+mod locked_code;
 #[allow(dead_code)]
 mod one_node;
 

@@ -275,11 +275,16 @@ fn take_as_row_lock(context: &mut Context, lock: Lock, waits: bool) -> Result<Va
     if held.only_read() {
         return Err(crate::permit::only_reads());
     }
-    let wanted = as_row_lock(lock, waits);
-    if !waits && context.locks.skips(&wanted) {
+    if context.counters.is_past {
+        return Err(SqlError::unsupported(
+            "an advisory lock beside a table or in a function, under a shared snapshot or as of a past moment,",
+            "Take it in a query that reads no table, or in another transaction.",
+        ));
+    }
+    let depth = context.running.as_ref().map_or(0, |running| running.calls);
+    if !context.locks.take(as_row_lock(lock, waits), depth)? {
         return Ok(false.into());
     }
-    context.locks.want(wanted);
     context.locks.advisory.push(lock);
     Ok(if waits { "".into() } else { true.into() })
 }

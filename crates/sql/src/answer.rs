@@ -37,6 +37,9 @@ pub struct Answer {
     pub listed_rows: Box<[u64]>,
     /// As many as were [asked for](crate::locks::Listing), in the order in which it came to them.
     pub locks: Box<[crate::locks::Wanted]>,
+    /// Only its database's owner needs this.
+    #[serde(skip)]
+    pub guarded: Option<Box<crate::locks::Guarded>>,
     /// For the client to hear before the answer.
     pub notices: Box<[Notice]>,
     /// For an EXPLAIN: the pages that its database had to fetch meanwhile, and the time spent waiting for them.
@@ -142,6 +145,7 @@ impl Answer {
             window: None,
             listed_rows: Box::default(),
             locks: Box::default(),
+            guarded: None,
             notices: Box::default(),
             fetched: None,
             drew: None,
@@ -192,6 +196,23 @@ impl Answer {
     /// Whether going through its rows takes more than a moment.
     pub fn is_large(&self) -> bool {
         self.rows.len() > 1 << 20
+    }
+
+    /// Whether its client or its session would learn anything from it besides its rows and its count.
+    pub fn has_news(&self) -> bool {
+        self.drew.is_some() || !self.notices.is_empty()
+    }
+
+    /// Takes over the notices and the sequence values of work that has no answer of its own.
+    pub fn add_news_of(&mut self, later: Self) {
+        self.drew = match (self.drew.take(), &later.drew) {
+            (Some(mut drew), _) => {
+                drew.learn(&later);
+                Some(drew)
+            }
+            (None, later) => later.clone(),
+        };
+        self.notices = [std::mem::take(&mut self.notices), later.notices].concat().into();
     }
 
     /// Whether it has changed what `currval` gives.

@@ -79,6 +79,9 @@ pub struct Run {
     pub result: Result<Image, SqlError>,
     /// What became of sequences, in order. It must be kept even if the image is not.
     pub drawn: Vec<Drawn>,
+    /// The locks of the statement that failed. Or else those of the deferred triggers that ended the transaction, with their
+    /// notices and what they drew. It counts as coming after the last answer, and is `None` if there is nothing in it.
+    pub unanswered: Option<Box<Answer>>,
 }
 
 /// Why a run has no result yet. None of these says anything about the data.
@@ -153,7 +156,7 @@ impl Engine {
 
     /// An empty image is a database that does not exist, except for `postgres`, which always does.
     pub fn run(&self, image: &Image, statements: &[&Statement], options: &RunOptions) -> Result<Run, Stop> {
-        let mut output = Output { answers: Vec::with_capacity(statements.len()), drawn: Vec::new() };
+        let mut output = Output { answers: Vec::with_capacity(statements.len()), ..Output::default() };
         let result = self.with_worker(options, |worker| {
             let result = program::run(image, statements, &mut output, |image, stretch, is_last, output| {
                 run_stretch(worker, image, stretch, options, options.last && is_last, output)
@@ -164,7 +167,7 @@ impl Engine {
         if let Ok(after) = &result {
             options.limits.check_growth(image, after)?;
         }
-        Ok(Run { answers: output.answers, result, drawn: output.drawn })
+        Ok(Run { answers: output.answers, result, drawn: output.drawn, unanswered: output.unanswered })
     }
 
     pub fn describe(
@@ -259,7 +262,7 @@ fn run_stretch(
     statements: &[&Statement],
     options: &RunOptions,
     ends_transaction: bool,
-    Output { answers, drawn }: &mut Output,
+    output: &mut Output,
 ) -> Ended {
     let mut image = image.clone();
     let mut rest = statements;
@@ -285,8 +288,7 @@ fn run_stretch(
                     ordinary,
                     last,
                     options.progress,
-                    answers,
-                    drawn,
+                    output,
                 )
             })? {
                 // A stand-in is never kept, and `postgres` gets a file only when something is put in it.
@@ -299,7 +301,7 @@ fn run_stretch(
         let Some(management) = management else { return Ok(Ok(image)) };
         match management.and_then(|management| management.apply(&mut image, options.database, holds_objects))
         {
-            Ok(answer) => answers.push(answer),
+            Ok(answer) => output.answers.push(answer),
             Err(error) => return Ok(Err(error)),
         }
     }

@@ -1,18 +1,17 @@
 //! The locks on rows and tables that a statement wants. The engine never waits: it runs the statement, and lists them in its
 //! answer. Its caller keeps the locks, and runs the statement again if it had to wait.
 
-use std::sync::Arc;
+mod notes;
+mod replay;
+
+use std::{collections::BTreeSet, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use values::Cell;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub(crate) use self::notes::{Mark, NewRows, Notes};
 use crate::catalog::Id;
-
-/// A statement that locks more rows than this locks their tables instead.
-const MOST_ROWS: usize = 50_000;
-/// One that changes more without reading them back holds no lock on the rest.
-const MOST_CHANGES: usize = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Mode {
@@ -81,6 +80,8 @@ pub enum Target {
     Table(Id),
     /// A hash of its table and its key.
     Row(u64),
+    /// A hash of a lock that another transaction had. It is only a [remark](Wanted::is_lock), from format 13 on.
+    Busy(u64),
 }
 
 impl Target {
@@ -108,7 +109,7 @@ pub enum IfLocked {
     Fail,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Wanted {
     pub table: Id,
     pub target: Target,
@@ -143,78 +144,13 @@ pub struct Locking {
     pub listing: Listing,
     /// `None` if no other holds anything in this database.
     pub is_taken: Option<IsTaken>,
+    /// Those that an earlier run has waited for in vain. Stored code gets their errors, and may catch them.
+    pub refused: Vec<Wanted>,
 }
 
-/// The locks of the statement that is running.
-#[derive(Default)]
-pub(crate) struct Notes {
-    pub locking: Locking,
-    /// In a replay, the rows that SKIP LOCKED took the first time, in order. It skips all others.
-    pub took: Option<Arc<[Target]>>,
-    /// Whether it shows its client what it changes.
-    pub returns_rows: bool,
-    pub wanted: Vec<Wanted>,
-    /// The advisory locks among them.
-    pub advisory: Vec<crate::advisory::Lock>,
-    /// How many [calls](crate::advisory::Calls) the run has left to its session.
-    pub calls: usize,
-}
-
-impl Notes {
-    pub fn is_taken(&self, wanted: &Wanted) -> bool {
-        self.locking.is_taken.as_ref().is_some_and(|is_taken| is_taken(wanted))
-    }
-
-    pub fn skips(&self, wanted: &Wanted) -> bool {
-        self.took
-            .as_ref()
-            .map_or_else(|| self.is_taken(wanted), |took| took.binary_search(&wanted.target).is_err())
-    }
-
-    pub fn want(&mut self, mut wanted: Wanted) {
-        if self.locking.listing == Listing::Taken {
-            // A row that was not skipped was free, and whoever has locked it since comes after us.
-            let may_matter = self.wanted.is_empty() && wanted.if_locked != IfLocked::Skip;
-            return self.wanted.extend((may_matter && self.is_taken(&wanted)).then_some(wanted));
-        } else if self.wanted.len() >= MOST_ROWS && wanted.if_locked != IfLocked::Skip {
-            wanted.target = Target::Table(wanted.table);
-        }
-        if !self.wanted.iter().rev().take(8).any(|recent| *recent == wanted) {
-            self.wanted.push(wanted);
-        }
-    }
-
-    pub fn heeds_changes(&self) -> bool {
-        match self.locking.listing {
-            Listing::Taken => self.locking.is_taken.is_some() && self.wanted.is_empty(),
-            Listing::Explicit => false,
-            Listing::All | Listing::Contents => self.returns_rows || self.wanted.len() < MOST_CHANGES,
-        }
-    }
-
-    pub fn note_write(&mut self, table: Id) {
-        if self.heeds_changes() {
-            self.want(Wanted::on_table(table, Mode::RowExclusive, IfLocked::Wait));
-        }
-    }
-
-    /// A foreign key has come to refer to this row.
-    pub fn note_reference<'a>(&mut self, table: Id, key: impl Iterator<Item = Cell<'a>>) {
-        let on_table = Wanted::on_table(table, Mode::RowShare, IfLocked::Wait);
-        self.want(on_table);
-        self.want(Wanted { target: Target::row(table, key), mode: Mode::AccessShare, ..on_table });
-    }
-
-    pub fn note_change<'a>(&mut self, table: Id, key: impl Iterator<Item = Cell<'a>>, keeps_keys: bool) {
-        if self.heeds_changes() {
-            let is_read_back = self.returns_rows && self.locking.listing == Listing::All;
-            let mode = match (is_read_back, keeps_keys) {
-                (true, true) => Mode::Exclusive,
-                (true, false) => Mode::AccessExclusive,
-                (false, true) => Mode::RowExclusive,
-                (false, false) => Mode::KeyChange,
-            };
-            self.want(Wanted { table, target: Target::row(table, key), mode, if_locked: IfLocked::Wait });
-        }
-    }
+/// What a statement that has run a block with handlers says of its locks.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Guarded {
+    /// Only blocks that were undone wanted these. They are to be waited for, and then given up.
+    pub undone: BTreeSet<Target>,
 }

@@ -32,6 +32,9 @@ pub struct Owed {
     pub(crate) deferred_by: Option<Arc<Statement>>,
     /// What stored code has set since that statement began.
     pub(crate) set_since: Vec<Setting>,
+    pub(crate) new_rows: crate::locks::NewRows,
+    /// How far `clock_timestamp()` has come, so that it does not matter which statements run together.
+    pub(crate) clock: i64,
 }
 
 impl Owed {
@@ -47,7 +50,11 @@ impl Owed {
 
     pub(crate) fn put_on(self, image: Image) -> Image {
         match self {
-            Self { notifications: None, rows: None, deferred_by: None, .. } => image,
+            Self { notifications: None, rows: None, deferred_by: None, clock: 0, new_rows, .. }
+                if new_rows.is_empty() =>
+            {
+                image
+            }
             owed => image.with_note(Some(Arc::new(owed))),
         }
     }

@@ -19,6 +19,8 @@ pub type Ended = Result<Result<Image, SqlError>, Stop>;
 pub struct Output {
     pub answers: Vec<Answer>,
     pub drawn: Vec<Drawn>,
+    /// See [`Run::unanswered`](crate::Run::unanswered).
+    pub unanswered: Option<Box<Answer>>,
 }
 
 /// `run_stretch` is also told whether its stretch is the last.
@@ -61,6 +63,7 @@ pub fn run(
             Flow::Failed => {
                 let mark = (image.clone(), output.drawn.len());
                 let error = run_stretch(&image, &[first], false, output)?.err();
+                output.unanswered = None;
                 output.answers.truncate(if error.is_some() { at } else { end });
                 output.answers.extend(error.as_ref().map(Answer::of_failure));
                 Some(mark)

@@ -347,7 +347,7 @@ impl Statement {
         self.grants.is_some()
     }
 
-    /// From now on a step reads of sequences only what it has been told, and SKIP LOCKED gives it the same rows.
+    /// From now on a step reads of sequences only what it has been told, and goes by the locks that it met this time.
     pub fn note_answer(&mut self, answer: &crate::Answer) {
         let skipping = answer.locks.iter().filter(|lock| lock.if_locked == IfLocked::Skip);
         let took = std::collections::BTreeSet::from_iter(skipping.map(|lock| lock.target));

@@ -10,10 +10,11 @@ use crate::{
     Answer, Column, Command, Description, Format, Formats, Progress, Reached, Source, Statement, Stop,
     advisory, define, naming, oids, permit,
     plan::{HiddenCatalogs, Plan, Step, Work},
+    program::Output,
     rights::{Authority, Rights},
     run::{self, Runner},
     schema::{self, Schema},
-    sequence::{Counters, Drawn},
+    sequence::Counters,
     sqlite::{Connection, context::Shelf, estimates, moving},
     stored,
     worker::{Cached, Caches},
@@ -127,8 +128,7 @@ impl<'a> Transaction<'a> {
         statements: &[&Statement],
         last: bool,
         progress: Option<&Progress>,
-        answers: &mut Vec<Answer>,
-        drawn: &mut Vec<Drawn>,
+        Output { answers, drawn, unanswered }: &mut Output,
     ) -> Result<bool> {
         let one_read = matches!(statements, [only] if !only.may_write())
             && !self.schema.has_deferrable_keys
@@ -136,7 +136,8 @@ impl<'a> Transaction<'a> {
         if !one_read {
             self.connection.begin()?;
         }
-        self.connection.context().env.clock = Default::default();
+        let clock = self.connection.context().owed.clock;
+        self.connection.context().env.clock = clock.into();
         for (index, statement) in statements.iter().enumerate() {
             progress.inspect(|progress| progress.begin(statement.timeout));
             self.carried.may_wait = index + 1 < statements.len();
@@ -153,15 +154,22 @@ impl<'a> Transaction<'a> {
                 fail!(CANCELED, "the run was stopped");
             }
             // The session shows no answer from before a question, so its first try need leave no gaps in sequences.
-            if answer
+            let is_question = answer
                 .as_ref()
-                .is_err_and(|it| crate::asking::is_question(context.error.as_ref().unwrap_or(it)))
+                .is_err_and(|it| crate::asking::is_question(context.error.as_ref().unwrap_or(it)));
+            if is_question
                 && !statements.iter().any(|it| it.is_step() || it.sets_sequence())
                 && answers.len() == index
             {
                 drawn.clear();
             }
-            answers.push(Answer { locks: std::mem::take(&mut context.locks.wanted).into(), ..answer? });
+            match with_locks(answer, &mut context.locks) {
+                (answer, Ok(())) => answers.push(answer),
+                (effects, Err(error)) => {
+                    *unanswered = (!effects.locks.is_empty() && !is_question).then(|| effects.into());
+                    return Err(error);
+                }
+            }
         }
         let firing = self.connection.context().owed.last_statement().filter(|_| last);
         if let Some(statement) = firing {
@@ -170,6 +178,8 @@ impl<'a> Transaction<'a> {
             let mut context = self.connection.context();
             context.counters.end(answers.len(), true, drawn);
             context.owed.deferred_by = None;
+            let (effects, fired) = with_locks(fired, &mut context.locks);
+            *unanswered = (!effects.locks.is_empty() || effects.has_news()).then(|| effects.into());
             fired?;
         }
         progress.inspect(|progress| progress.begin(None));
@@ -202,9 +212,10 @@ impl<'a> Transaction<'a> {
         if !one_read {
             self.connection.commit()?;
         }
-        Ok(self.has_changed_locks
-            || !self.schema.catalog.is_blank()
-            || self.connection.context().owed.notifications.is_some())
+        let context = &mut *self.connection.context();
+        context.owed.clock = if last { 0 } else { *context.env.clock.get_mut() };
+        context.locks.new_rows.retain(|_| !last);
+        Ok(self.has_changed_locks || !self.schema.catalog.is_blank() || context.owed.notifications.is_some())
     }
 
     /// Comes before any change to SQLite's schema.
@@ -265,12 +276,16 @@ impl<'a> Transaction<'a> {
         }
         let runner = Runner { connection: self.connection, arguments: &arguments, types: &plan.parameters };
         let may_interpret = self.schema.has_functions || plan.command == Command::Do;
-        let mut answer = if may_interpret {
+        let worked = if may_interpret {
             self.work_with_stored_code(runner, plan, statement)
         } else {
             self.work(runner, plan, statement)
+        };
+        let ended = self.connection.context().locks.end_statement(self.connection.sqlite().total_changes());
+        if ended.is_err() {
+            self.connection.context().error = None;
         }
-        .map_err(|error| self.connection.context().censor(error))?;
+        let mut answer = ended.and(worked).map_err(|error| self.connection.context().censor(error))?;
         advisory::check_no_session_holds(self.connection)?;
         complete(&mut answer, plan, statement)?;
         answer.read = self.connection.context().counters.read.take();
@@ -421,8 +436,7 @@ impl<'a> Transaction<'a> {
             statement.naming.check_absent()?;
         }
         context.counters.begin(statement);
-        (context.locks.took, context.locks.returns_rows) = (statement.rows_taken(), plan.columns.is_some());
-        plan.table_locks.iter().for_each(|&lock| context.locks.want(lock));
+        context.locks.begin_statement(statement, plan, self.connection.sqlite().total_changes());
         if !Arc::ptr_eq(&context.catalog, &self.schema.catalog) {
             context.catalog = self.schema.catalog.clone();
         }
@@ -451,6 +465,16 @@ impl<'a> Transaction<'a> {
         check_zone(plan, statement, &values)?;
         Ok(values)
     }
+}
+
+/// A statement's answer, with its locks. One that has failed has an empty answer for them.
+fn with_locks(outcome: Result<Answer>, locks: &mut crate::locks::Notes) -> (Answer, Result<()>) {
+    let (mut answer, outcome) = match outcome {
+        Ok(answer) => (answer, Ok(())),
+        Err(error) => (Answer::counted(Command::Select, 0), Err(error)),
+    };
+    locks.list_in(&mut answer);
+    (answer, outcome)
 }
 
 /// PostgreSQL reads a prepared statement's literals in the zone in which it last parsed it, and it parses
@@ -606,7 +630,7 @@ mod tests {
                     let table = crate::sqlite::layout::table(&open.schema.catalog.tables[0]);
                     open.connection.execute_once(&format!("UPDATE {table} SET a = 'damaged ' || id"))?;
                     let query = statement("SELECT id FROM t ORDER BY a");
-                    open.run(&[&query], true, None, &mut Vec::new(), &mut Vec::new())
+                    open.run(&[&query], true, None, &mut Output::default())
                 })
             });
             assert!(matches!(sorted, Ok(Err(error)) if error.state == SqlState::CORRUPT), "{ty}");

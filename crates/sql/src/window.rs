@@ -119,6 +119,7 @@ impl<'a> Cutter<'a> {
         self.count += 1;
         if rows.len() < BYTES[(self.window.number as usize).min(BYTES.len() - 1)]
             || self.count < self.least_rows
+            || !connection.context().locks.cut()
         {
             return Ok(false);
         }

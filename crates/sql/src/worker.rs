@@ -127,6 +127,7 @@ impl Worker {
         context.spare_pages = image.spare_pages();
         (context.counters.era, context.counters.is_past) = (options.era, options.is_past);
         context.locks.locking = options.locking.clone();
+        context.locks.new_rows = std::mem::take(&mut context.owed.new_rows);
         drop(context);
 
         let (mut defined, was_loaded) = (false, pooled.is_loaded);
@@ -140,7 +141,10 @@ impl Worker {
 
         let mut context = pooled.connection.context();
         let (stop, cause) = (context.stop.take(), context.error.take());
-        let owed = std::mem::take(&mut context.owed);
+        let owed = Owed {
+            new_rows: std::mem::take(&mut context.locks.new_rows),
+            ..std::mem::take(&mut context.owed)
+        };
         (context.shelf, context.locks) = (Shelf::default(), Default::default());
         if defined {
             context.catalog = Arc::default();

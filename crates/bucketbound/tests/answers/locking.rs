@@ -17,7 +17,20 @@ const SET_UP: &str = "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE u
     INSERT INTO t SELECT generate_series(1, 5), 0; INSERT INTO u SELECT * FROM t; INSERT INTO v SELECT * FROM t; \
     CREATE TABLE other (a int); CREATE TABLE child (id int REFERENCES t); CREATE SEQUENCE q; \
     CREATE VIEW w AS SELECT n, id FROM t WHERE id < 5; CREATE VIEW nested AS SELECT 1 AS one, id FROM w JOIN u USING (id); \
-    CREATE VIEW first_two AS SELECT id FROM v ORDER BY id LIMIT 2; CREATE VIEW shared AS SELECT id FROM t FOR KEY SHARE";
+    CREATE VIEW first_two AS SELECT id FROM v ORDER BY id LIMIT 2; CREATE VIEW shared AS SELECT id FROM t FOR KEY SHARE; \
+    CREATE TABLE p (id int PRIMARY KEY, n int) PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF p FOR VALUES FROM (0) TO (3); \
+    CREATE TABLE high PARTITION OF p DEFAULT; INSERT INTO p SELECT * FROM t; \
+    CREATE TABLE late_child (id int REFERENCES t INITIALLY DEFERRED); CREATE TABLE postings (id int); \
+    CREATE TABLE owners (id int PRIMARY KEY); INSERT INTO owners VALUES (1); CREATE TABLE owned (id int REFERENCES owners ON DELETE CASCADE); \
+    CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE v SET n = 0 WHERE id = NEW.id; RETURN NULL; END $$; \
+    CREATE CONSTRAINT TRIGGER post AFTER INSERT ON postings INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION post(); \
+    CREATE FUNCTION run(query text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE got int; BEGIN \
+        EXECUTE query; GET DIAGNOSTICS got = ROW_COUNT; RETURN got; END $$; \
+    CREATE FUNCTION fail_after(query text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RAISE 'got %', run(query); END $$; \
+    CREATE FUNCTION undo(query text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN \
+        RETURN fail_after(query); EXCEPTION WHEN raise_exception THEN RETURN SQLERRM; END $$; \
+    CREATE FUNCTION attempt(query text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN \
+        RETURN run(query); EXCEPTION WHEN lock_not_available THEN RETURN 'busy'; END $$";
 /// `@` is a table, `#` a row, `%` a locking clause and `?` a mode. None changes a value, so snapshots make no difference.
 const LOCKING: &[&str] = &[
     "SELECT id FROM @ WHERE id = # %",
@@ -38,9 +51,19 @@ const LOCKING: &[&str] = &[
     "SELECT s.id FROM @ a, LATERAL (SELECT id FROM @ WHERE id = a.id) s WHERE a.id = # FOR NO KEY UPDATE OF s",
     "SELECT id, nextval('q') > 0 FROM @ WHERE id = # ORDER BY id %",
     "SELECT id FROM t JOIN v USING (id) WHERE id = # FOR KEY SHARE OF t, v NOWAIT",
+    "SELECT id FROM low WHERE id = # %",
+    "WITH changed AS (UPDATE @ SET n = 0 WHERE id = # RETURNING n) INSERT INTO other SELECT n FROM changed WHERE n > 0",
+    "DO $$ DECLARE got int; BEGIN UPDATE @ SET n = 0 WHERE id = # RETURNING n INTO got; END $$",
 ];
-const IN_BLOCK: &[&str] =
-    &["LOCK @ IN ? MODE", "LOCK @ IN ? MODE NOWAIT", "SAVEPOINT s", "ROLLBACK TO s", "COMMIT", "ROLLBACK"];
+const IN_BLOCK: &[&str] = &[
+    "LOCK @ IN ? MODE",
+    "LOCK @ IN ? MODE NOWAIT",
+    "LOCK owned IN ? MODE",
+    "SAVEPOINT s",
+    "ROLLBACK TO s",
+    "COMMIT",
+    "ROLLBACK",
+];
 /// Only one connection sends these, since here they do not wait for each other.
 const BLIND: &[&str] = &[
     "UPDATE @ SET n = 0 WHERE id = #",
@@ -48,14 +71,22 @@ const BLIND: &[&str] = &[
     "UPDATE v SET id = 9 WHERE id = #; UPDATE v SET id = # WHERE id = 9",
     "DELETE FROM t WHERE id = #; INSERT INTO t VALUES (#, 0)",
     "INSERT INTO child VALUES (#); DELETE FROM child",
+    "INSERT INTO late_child VALUES (#)",
+    "INSERT INTO postings VALUES (#)",
+    "INSERT INTO t VALUES (#, 0) ON CONFLICT (id) DO UPDATE SET n = 1 WHERE t.n > 0",
+    "DELETE FROM owners; INSERT INTO owners VALUES (1)",
 ];
+
+/// Two connections' new rows in a table without a key are different rows.
+const NEW_ROW: &str =
+    "INSERT INTO u VALUES (9, 0); SELECT id FROM u WHERE id = 9 %; DELETE FROM u WHERE id = 9";
 
 fn statement(random: &mut StdRng, forms: &[&str]) -> String {
     let mut pick = |choices: &[&str]| choices.choose(random).expect("there are choices").to_string();
     let clause = pick(&["FOR UPDATE", "FOR NO KEY UPDATE", "FOR SHARE", "FOR KEY SHARE"])
         + &pick(&["", " NOWAIT", " SKIP LOCKED"]);
     pick(forms)
-        .replace('@', &pick(&["t", "t", "u", "v", "w"]))
+        .replace('@', &pick(&["t", "t", "u", "v", "w", "p"]))
         .replace('#', &pick(&["1", "2", "3", "4", "5"]))
         .replace('?', &pick(&sql::locks::Mode::NAMES.map(|(name, _)| name)))
         .replace('%', &clause)
@@ -81,7 +112,15 @@ async fn round(servers: &Servers, seed: u64) -> Result<usize> {
             kind if !*is_open && (kind < 4 || has_blind_writer) => "BEGIN; SAVEPOINT s".into(),
             0 | 1 => statement(random, IN_BLOCK),
             2 | 3 if has_blind_writer && who == 0 => statement(random, BLIND),
-            _ => statement(random, LOCKING),
+            4 if *is_open && random.random_ratio(1, 3) => statement(random, &[NEW_ROW]),
+            _ => {
+                let sql = statement(random, LOCKING);
+                match ["run", "fail_after", "attempt", "undo"].get(random.random_range(0..8)) {
+                    Some(&"undo") if sql.contains("SKIP LOCKED") => sql,
+                    Some(function) => format!("SELECT {function}($query${sql}$query$)"),
+                    None => sql,
+                }
+            }
         };
         *is_open = sql.starts_with("BEGIN") || *is_open && !["COMMIT", "ROLLBACK"].contains(&&*sql);
         if (0..3).any(|other| other != who && has_given_back[other]) {
@@ -89,20 +128,21 @@ async fn round(servers: &Servers, seed: u64) -> Result<usize> {
         }
         story += &format!("{who}: {sql}\n");
         let request = Request::parse(&sql);
-        let has_waited = match pair.compare(&request).await? {
-            Verdict::Same(reply) => reply.state == "55P03",
+        let state = match pair.compare(&request).await? {
+            Verdict::Same(reply) => reply.state,
             Verdict::Refused(ours) => anyhow::bail!("seed {seed}:\n{story}{}", ours.message),
             Verdict::Different { ours, real } => {
                 anyhow::bail!("seed {seed}:\n{story}{}", report(&request, &ours, &real))
             }
         };
-        waits += usize::from(has_waited);
+        let has_failed = !state.is_empty();
+        waits += usize::from(state == "55P03");
         has_claimed[who] = *is_open && (has_claimed[who] || sql.contains("SKIP LOCKED"));
-        has_given_back[who] =
-            has_claimed[who] && (has_given_back[who] || has_waited || sql == "ROLLBACK TO s");
+        has_given_back[who] = has_claimed[who]
+            && (has_given_back[who] || has_failed || sql.contains("attempt") || sql == "ROLLBACK TO s");
         // The read follows the release of any lock to the owner, so that no other connection can overtake that.
-        let next = if has_waited && *is_open { "ROLLBACK TO s; TABLE other" } else { "TABLE other" };
-        if has_waited || ["ROLLBACK", "COMMIT"].iter().any(|end| sql.starts_with(end)) {
+        let next = if has_failed && *is_open { "ROLLBACK TO s; TABLE other" } else { "TABLE other" };
+        if has_failed || ["ROLLBACK", "COMMIT"].iter().any(|end| sql.starts_with(end)) {
             pair.compare_script(seed, &[next.into()]).await?;
         }
     }
@@ -115,6 +155,30 @@ async fn the_same_statements_wait_fail_and_skip_as_in_postgres() -> Result<()> {
     let rounds = stream::iter(first..first + count).map(|seed| round(&servers, seed));
     let waits: Vec<_> = rounds.buffer_unordered(8).try_collect().await?;
     assert!(waits.iter().sum::<usize>() as u64 >= count, "{waits:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_hears_what_deferred_triggers_raise_and_draw() -> Result<()> {
+    let servers = Servers::start().await?;
+    let set_up = "CREATE TABLE t (n int); CREATE SEQUENCE q; CREATE FUNCTION warn() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        RAISE WARNING 'number %', nextval('q'); RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER warn AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION warn()";
+    let mut pair = servers.in_new_databases(0).await?;
+    pair.compare_script(0, &[set_up.into()]).await?;
+    for queries in [
+        &["INSERT INTO t VALUES (1), (2)"][..],
+        &["BEGIN; INSERT INTO t VALUES (1); TABLE t; COMMIT"],
+        &["BEGIN", "INSERT INTO t VALUES (1)", "COMMIT"],
+        &["BEGIN", "INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2); COMMIT"],
+        &["SELECT pg_advisory_lock(1)", "INSERT INTO t VALUES (1)"],
+    ] {
+        for sql in queries.iter().chain(&["SELECT currval('q')"]) {
+            let request = Request::parse(sql);
+            let (ours, real) = (pair.ours.send(&request).await?, pair.real.send(&request).await?);
+            assert_eq!((ours.lines, ours.notices), (real.lines, real.notices), "{sql} in {queries:?}");
+        }
+    }
     Ok(())
 }
 

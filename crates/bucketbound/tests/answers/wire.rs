@@ -52,6 +52,8 @@ pub struct Reply {
     pub state: String,
     pub message: String,
     pub has_hint: bool,
+    /// The messages of its notices.
+    pub notices: Vec<String>,
 }
 
 impl Reply {
@@ -206,6 +208,12 @@ impl Wire {
                     reply.lines.extend(heading.drain(..).chain(rows.drain(..)).chain([body.tag()?.into()]));
                 }
                 Message::EmptyQueryResponse => reply.lines.push("empty".into()),
+                Message::NoticeResponse(body) => {
+                    let message = body.fields().find(|field| Ok(field.type_() == b'M'))?;
+                    reply
+                        .notices
+                        .extend(message.map(|it| String::from_utf8_lossy(it.value_bytes()).into_owned()));
+                }
                 Message::ErrorResponse(body) => {
                     let mut fields = body.fields();
                     while let Some(field) = fields.next()? {

@@ -61,14 +61,14 @@ impl<B: Backend> Session<'_, B> {
     pub(super) async fn evaluate_on(&mut self, image: Image, mut statement: Statement) -> Result<Answer> {
         statement.sender.may_be_asked &= sql::asking::Wants::CLIENT;
         let act: Act<_> = |engine, image, statement, options| {
-            let locking = Locking { listing: Listing::Explicit, is_taken: None };
+            let locking = Locking { listing: Listing::Explicit, ..Locking::default() };
             engine.run(
                 image,
                 &[statement],
                 &RunOptions { locking, cancel: options.cancel.clone(), ..*options },
             )
         };
-        let Run { mut answers, result, drawn } = self.locally(image.clone(), statement, act).await?;
+        let Run { mut answers, result, drawn, .. } = self.locally(image.clone(), statement, act).await?;
         // No owner will hear of this run, so it must have done nothing but answer.
         if result?.bytes_written_since(&image) > 0 || !drawn.is_empty() || !answers[0].locks.is_empty() {
             return Err(SqlError::unsupported(

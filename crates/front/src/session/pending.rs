@@ -345,6 +345,7 @@ impl<B: Backend> Session<'_, B> {
     pub(super) fn fill_gaps(&mut self, outcome: Outcome) -> Result<Option<SqlError>> {
         let Some(first) = self.pending.gaps.first().map(|gap| gap.at) else {
             self.revise();
+            self.hear_commit(outcome.answers);
             return Ok(outcome.error);
         };
         let ran_ahead = self.replies.split_off(first);
@@ -393,7 +394,16 @@ impl<B: Backend> Session<'_, B> {
         self.stop_noting_changes();
         // A later statement of the same call may have had an earlier one run again.
         self.revise();
+        self.hear_commit(answers);
         Ok(outcome.error)
+    }
+
+    /// For the answers that no statement of the client's is waiting for.
+    fn hear_commit(&mut self, answers: impl IntoIterator<Item = Answer>) {
+        for answer in answers {
+            self.drew.learn(&answer);
+            self.tell(&answer.notices);
+        }
     }
 
     /// Unless a [rewind](super::rewind) may yet undo them.

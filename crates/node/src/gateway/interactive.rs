@@ -243,7 +243,9 @@ impl Interactive {
 
     /// For the results of a replay on which the transaction now stands.
     fn revise(&mut self, results: &mut Results) {
+        let unanswered = Vec::from_iter(results.unanswered().cloned());
         let mut revised = host::Map::from_iter(results.take_revised());
+        unanswered.into_iter().for_each(|effects| results.add_unanswered(effects));
         let is_any = !revised.is_empty();
         for step in self.touched.iter_mut().filter(|_| is_any).flat_map(|touched| &mut touched.steps.all) {
             if let Some(answer) = revised.remove(&step.statement.seed) {
@@ -508,7 +510,12 @@ impl Interactive {
                 }
                 // One of them has called a function that writes.
                 let committed = Box::pin(self.commit_in_present(Vec::new(), cancel)).await;
-                return if committed.error.is_some() { committed } else { ran };
+                return match committed.error {
+                    Some(_) => Outcome { answers: Vec::new(), ..committed },
+                    None => {
+                        Outcome { answers: ran.answers.into_iter().chain(committed.answers).collect(), ..ran }
+                    }
+                };
             }
             None => {}
             Some(write) => {
@@ -520,10 +527,16 @@ impl Interactive {
         }
         let mut draft =
             self.draft((0..self.touched.len()).filter(|&index| !self.touched[index].steps.all.is_empty()));
+        let count = statements.len();
         draft.add(statements);
         draft.parts.iter_mut().for_each(|part| part.interactive = Some(self.token));
         let mut results = self.client.finish(draft.plan(Goal::Commit), self.spent, cancel).await;
-        results.iter_mut().for_each(|results| self.revise(results));
+        if let Ok(results) = &mut results {
+            self.revise(results);
+            let of_commit =
+                Vec::from_iter(results.unanswered().filter(|_| results.answers.len() == count).cloned());
+            results.answers.extend(of_commit);
+        }
         outcome(results)
     }
 

@@ -251,6 +251,9 @@ pub struct Revised {
 }
 
 impl Revised {
+    /// In place of a seed, for [what has no answer](sql::Run::unanswered) of its own. The last release passes it over.
+    pub const UNANSWERED: u64 = u64::MAX;
+
     pub fn add(&mut self, query: u64, answer: Answer) {
         self.queries.push(query);
         self.answers.push(answer);
@@ -258,6 +261,16 @@ impl Revised {
 }
 
 impl Results {
+    pub fn add_unanswered(&mut self, effects: Answer) {
+        self.revised.get_or_insert_default().add(Revised::UNANSWERED, effects);
+    }
+
+    /// One for each shard that had any.
+    pub fn unanswered(&self) -> impl Iterator<Item = &Answer> {
+        let all = self.revised.iter().flat_map(|revised| revised.queries.iter().zip(&revised.answers));
+        all.filter(|(query, _)| **query == Revised::UNANSWERED).map(|(_, effects)| effects)
+    }
+
     pub fn take_revised(&mut self) -> impl Iterator<Item = (u64, Answer)> + use<> {
         self.revised.take().into_iter().flat_map(|revised| revised.queries.into_iter().zip(revised.answers))
     }

@@ -59,16 +59,15 @@ impl LockWaits {
         wanted: &Wanted,
         granted: &Notify,
     ) -> Result<Result<(), SqlError>, Refusal> {
-        let (lock, noun) = match wanted.target {
-            Target::Row(_) => (ListedLock::Rows, "row"),
-            Target::Table(table) => (ListedLock::Table(shard.id.0.clone(), table, wanted.mode), "relation"),
+        let lock = match wanted.target {
+            Target::Table(table) => ListedLock::Table(shard.id.0.clone(), table, wanted.mode),
+            Target::Row(_) | Target::Busy(_) => ListedLock::Rows,
         };
-        let (patience, message) = match (wanted.if_locked, part.terms.lock_timeout) {
-            (IfLocked::Wait, limit) => (
-                limit.map_or(Duration::MAX, |millis| Duration::from_millis(millis.get().into())),
-                "canceling statement due to lock timeout".into(),
-            ),
-            _ => (NOWAIT_GRACE, format!("could not obtain lock on {noun}")),
+        let patience = match (wanted.if_locked, part.terms.lock_timeout) {
+            (IfLocked::Wait, limit) => {
+                limit.map_or(Duration::MAX, |millis| Duration::from_millis(millis.get().into()))
+            }
+            _ => NOWAIT_GRACE,
         };
         let (began, since, mut next_search) = (self.host.now(), self.host.wall_micros(), DEADLOCK_TIMEOUT);
         let timeout =
@@ -83,7 +82,7 @@ impl LockWaits {
             if blockers.is_empty() {
                 return Ok(Ok(()));
             } else if waited >= patience {
-                return Ok(Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message)));
+                return Ok(Err(wanted.refusal()));
             } else if timeout.is_some_and(|timeout| waited >= timeout) {
                 return Err(sql::timed_out().into());
             }

@@ -17,6 +17,7 @@ use protocol::Tip;
 
 use super::{
     lock::Guard,
+    passing::may_pass_a_lock,
     run::{Change, Effort, Ran, Runner},
     state::Shard,
     uploads::Uploads,
@@ -106,8 +107,8 @@ impl Job {
     fn adopt(&mut self, shard: &Shard, tip: &Tip<Image>) -> Option<Executed> {
         let (Executed { tip: base, mut ran, mut change }, era) = *self.rehearsal.take()?;
         // One of its rows may have been locked since.
-        if !self.is_slow()
-            && shard.row_locks.get().is_some_and(|locks| locks.has_others_than(self.part.interactive))
+        if shard.row_locks.get().is_some_and(|locks| locks.has_others_than(self.part.interactive))
+            && (!self.is_slow() || may_pass_a_lock(shard, &self.part))
         {
             return None;
         }

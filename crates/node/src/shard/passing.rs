@@ -4,8 +4,11 @@
 use std::sync::Arc;
 
 use host::Host;
-use sql::locks::{IfLocked, IsTaken, Listing, Locking, Wanted};
-use values::SqlError;
+use sql::{
+    Statement,
+    locks::{IfLocked, IsTaken, Listing, Locking, Wanted},
+};
+use values::{SqlError, SqlState};
 
 use super::{
     lock_waits::LockWaits,
@@ -42,13 +45,24 @@ pub fn locking(shard: &Shard, part: &Part, goal: Goal, passing: Option<&Passing>
                     && unsettled.as_ref().is_some_and(|it| locks.is_unsettled(wanted.target, it))
         }) as IsTaken
     });
-    Locking { listing, is_taken }
+    Locking { listing, is_taken, refused: passing.map(|it| it.refused.clone()).unwrap_or_default() }
+}
+
+/// Whether slow work must be done again to find out if it changes a row that another has locked. That is worth it only if
+/// somebody counts on a lock, and the work does more than add rows.
+pub fn may_pass_a_lock(shard: &Shard, part: &Part) -> bool {
+    let may_change_rows = |it: &Statement| it.may_write() && !it.copies_in() && it.slice().is_none();
+    shard.row_locks.get().is_some_and(|locks| locks.stops_writers_like(part.interactive))
+        && part.all_statements().any(may_change_rows)
 }
 
 pub struct Passing {
     by: Claimant,
     passes: Arc<Holder>,
-    in_the_way: Option<Wanted>,
+    /// With whether stored code might catch its error.
+    in_the_way: Option<(Wanted, bool)>,
+    /// See [`Locking::refused`].
+    refused: Vec<Wanted>,
     /// Why it waits no more.
     failure: Option<SqlError>,
 }
@@ -61,22 +75,26 @@ impl Passing {
             by: Claimant { transaction, ..claimant(part, Goal::Commit) },
             passes,
             in_the_way: None,
+            refused: Vec::new(),
             failure: None,
         }
     }
 
     /// A run has found this lock taken. Returns its statement's error, unless it is to wait.
-    pub fn meet(&mut self, wanted: Wanted) -> Option<SqlError> {
-        self.in_the_way = self.failure.is_none().then_some(wanted);
+    pub fn meet(&mut self, wanted: Wanted, may_catch: bool) -> Option<SqlError> {
+        self.in_the_way = self.failure.is_none().then_some((wanted, may_catch));
         self.failure.clone()
     }
 
     pub async fn wait(&mut self, waits: &LockWaits, shard: &Shard, part: &Part) -> Result<(), Refusal> {
-        if let Some(wanted) = self.in_the_way.take()
+        if let Some((wanted, may_catch)) = self.in_the_way.take()
             && let Asked::Queued(granted) = self.passes.ask(self.by, &wanted, LAST_STEP)
             && let Err(error) = waits.wait(shard, part, &self.passes, &wanted, &granted).await?
         {
-            self.failure = Some(error);
+            match may_catch && error.state == SqlState::LOCK_NOT_AVAILABLE {
+                true => self.refused.push(wanted),
+                false => self.failure = Some(error),
+            }
             self.leave();
         }
         Ok(())

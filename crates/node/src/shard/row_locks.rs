@@ -162,6 +162,17 @@ impl RowLocks {
             && self.state.lock().holders.keys().any(|&holder| Some(holder) != transaction)
     }
 
+    /// Whether others have a lock that is not merely for a change of their own.
+    pub fn stops_writers_like(&self, transaction: Option<Token>) -> bool {
+        let stops = |target: &Target, entry: &Entry| {
+            let counts =
+                if let Target::Row(_) = target { !entry.mode.is_blind() } else { entry.mode.stops_writers() };
+            counts && entry.by.node.is_some() && Some(entry.by.transaction) != transaction
+        };
+        self.has_others_than(transaction)
+            && self.state.lock().queues.iter().any(|(target, queue)| queue.iter().any(|it| stops(target, it)))
+    }
+
     pub fn is_taken(&self, by: Claimant, wanted @ &Wanted { target, mode, .. }: &Wanted) -> bool {
         self.state.lock().queues.get(&target).is_some_and(|queue| {
             // A transaction that is about to end keeps nobody waiting, so it need not queue behind those who wait.
@@ -328,6 +339,14 @@ impl Holder {
 
     pub fn count(&self) -> usize {
         self.locks.state.lock().holders.get(&self.transaction).map_or(0, |(_, asked)| asked.len())
+    }
+
+    /// What it has asked for from this step on.
+    pub fn asked_since(&self, step: usize) -> Set<Target> {
+        let state = self.locks.state.lock();
+        let asked =
+            state.holders.get(&self.transaction).into_iter().flat_map(|(_, asked)| asked.iter().rev());
+        asked.take_while(|(_, own)| *own >= step).map(|&(target, _)| target).collect()
     }
 
     /// Gives up what it has asked for at these steps.

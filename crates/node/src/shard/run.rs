@@ -15,7 +15,7 @@ use values::{SqlError, SqlState};
 
 use super::{
     lock_waits::LockWaits,
-    passing::{Passing, locking},
+    passing::{Passing, locking, may_pass_a_lock},
     pins::Pins,
     state::{Shard, Tenure, UnloggedUploads},
     streams::Ground,
@@ -44,10 +44,13 @@ pub struct Ran {
     /// `None` after an error.
     pub image: Option<Image>,
     pub drawn: Vec<Drawn>,
+    /// See [`sql::Run::unanswered`].
+    pub unanswered: Option<Box<sql::Answer>>,
     /// From the image that it ran on, if that was worked out on the run's own thread.
     delta: Option<Difference>,
-    /// The first lock that its answers list, with the index of its statement. `None` stands for an earlier step.
-    first_lock: Option<Box<(Option<usize>, Wanted)>>,
+    /// The first lock that its answers list, with the index of its statement, and whether that has handlers. `None` stands
+    /// for an earlier step.
+    first_lock: Option<Box<(Option<usize>, Wanted, bool)>>,
     round: sql::feed::Round,
 }
 
@@ -79,11 +82,25 @@ impl Ran {
             .then(|| Change { round: Some(self.round), ..Change::new(image.clone(), delta) })
     }
 
+    /// Its answers, and then the effects of what has none.
+    pub fn effects(&self) -> impl Iterator<Item = &sql::Answer> {
+        self.results.answers.iter().chain(self.unanswered.as_deref())
+    }
+
+    /// Readies for the client what deferred triggers have raised and drawn. An interactive transaction may have no answer left to give.
+    fn report_commit(&mut self, part: &Part) {
+        match (self.unanswered.take().filter(|it| it.has_news()), self.results.answers.last_mut()) {
+            (Some(effects), Some(last)) if part.interactive.is_none() => last.add_news_of(*effects),
+            (Some(effects), _) => self.results.add_unanswered(*effects),
+            (None, _) => {}
+        }
+    }
+
     /// As if the statement at this index had failed.
     pub fn fail_at(&mut self, index: usize, error: SqlError) {
         self.results.answers.truncate(index);
         self.drawn.retain(|drawn| drawn.statement < index);
-        (self.results.error, self.image) = (Some(error), None);
+        (self.results.error, self.image, self.unanswered) = (Some(error), None, None);
     }
 
     /// Fails a part that wrote too much. It is an error like any other, which follows the part's answers.
@@ -114,6 +131,8 @@ pub struct Effort {
     pub lost: Option<Box<PageError>>,
     /// See [`Listing::Contents`](sql::locks::Listing::Contents).
     pub compares_rows: bool,
+    /// For a step: see [`Locking::refused`](sql::locks::Locking::refused).
+    pub refused: Vec<Wanted>,
     /// Set once it has met a locked row.
     pub passing: Option<Box<Passing>>,
     /// Set if a query that gives a window of its rows may be asked for the next.
@@ -273,12 +292,15 @@ impl Runner {
         effort: &Effort,
     ) -> (Option<Image>, sql::locks::Locking) {
         let mut locking = locking(shard, part, goal, effort.passing.as_deref());
+        locking.refused.extend(&effort.refused);
         if effort.compares_rows {
             locking.listing = sql::locks::Listing::Contents;
         }
         // Only running them shows whether they have changed a row that is locked by now.
-        let must_replay = locking.is_taken.is_some() && !part.is_large();
-        (self.pins.overlay_of(part, shard, image).filter(|_| !must_replay || effort.long), locking)
+        let must_replay = || {
+            locking.is_taken.is_some() && (!(part.is_large() || effort.long) || may_pass_a_lock(shard, part))
+        };
+        (self.pins.overlay_of(part, shard, image).filter(|_| !must_replay()), locking)
     }
 
     /// Finds a statement's types, fetching pages and moving to a thread as needed.
@@ -367,11 +389,14 @@ impl Runner {
                     }
                     let passing =
                         effort.passing.get_or_insert_with(|| Box::new(Passing::new(&self.host, shard, part)));
-                    match (passing.meet(first.1), first.0) {
+                    match (passing.meet(first.1, first.2 && first.0.is_some()), first.0) {
                         (None, _) => return Err(Need::Row.into()),
                         (Some(error), Some(index)) => ran.fail_at(index, error),
                         (Some(error), None) => return Err(error.into()),
                     }
+                }
+                if goal == Goal::Commit {
+                    ran.report_commit(part);
                 }
                 // The answers' memory is counted now, while a refusal can still say that nothing was committed.
                 let Results { answers, revised, .. } = &mut ran.results;
@@ -589,7 +614,7 @@ fn perform(
     let (image, earlier) = overlay.map_or((image, &part.earlier[..]), |overlay| (overlay, &[]));
     let options = RunOptions { limits: part.terms.limits, is_past: part.terms.as_of.is_some(), ..options };
     let statements: Vec<_> = earlier.iter().map(|step| &step.statement).chain(&part.statements).collect();
-    let sql::Run { mut answers, result, mut drawn } =
+    let sql::Run { mut answers, result, mut drawn, unanswered } =
         run(image, &statements, &options).map_err(|stop| match stop {
             Stop::Short(index, _) if index < earlier.len() => Halt::Conflict,
             Stop::Short(index, shortage) => Halt::Stopped(Stop::Short(index - earlier.len(), shortage)),
@@ -598,10 +623,10 @@ fn perform(
             other => Halt::Stopped(other),
         })?;
     let lock_of = |(at, answer): (usize, &sql::Answer)| {
-        Some(Box::new((at.checked_sub(earlier.len()), *answer.locks.first()?)))
+        Some(Box::new((at.checked_sub(earlier.len()), *answer.locks.first()?, answer.guarded.is_some())))
     };
     let stands = |(at, _): &(usize, _)| earlier.get(*at).is_none_or(|step| !step.is_undone);
-    let first_lock = answers.iter().enumerate().filter(stands).find_map(lock_of);
+    let first_lock = answers.iter().chain(unanswered.as_deref()).enumerate().filter(stands).find_map(lock_of);
     let (mut again, mut revised) = (answers.drain(..earlier.len().min(answers.len())), None::<Box<Revised>>);
     for step in earlier {
         match again.next() {
@@ -615,5 +640,13 @@ fn perform(
     drop(again);
     drawn.iter_mut().for_each(|drawn| drawn.statement = drawn.statement.saturating_sub(earlier.len()));
     let (image, error) = result.map_or_else(|error| (None, Some(error)), |image| (Some(image), None));
-    Ok(Ran { results: Results { answers, error, revised }, image, drawn, delta: None, first_lock, round })
+    Ok(Ran {
+        results: Results { answers, error, revised },
+        image,
+        drawn,
+        unanswered,
+        delta: None,
+        first_lock,
+        round,
+    })
 }

@@ -136,7 +136,12 @@ impl Streams {
                     self.make_room_on_disk(&stream, shared.pages.room_for_waiting_sorts());
                     (stream.next_window, stream.used_at) = (next_window.saturating_add(1), shared.host.now());
                     self.keep(stream);
-                    return Ok(Run { answers: vec![answer], result: Ok(image.clone()), drawn: Vec::new() });
+                    return Ok(Run {
+                        answers: vec![answer],
+                        result: Ok(image.clone()),
+                        drawn: Vec::new(),
+                        unanswered: None,
+                    });
                 }
                 Err(RecvTimeoutError::Timeout) => stream
                     .producer

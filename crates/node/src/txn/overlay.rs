@@ -13,7 +13,7 @@ use front::{Cancel, Reads, Terms};
 use host::Host;
 use pages::Image;
 use protocol::{Cut, Log};
-use sql::{Drawn, Statement, schema_fingerprint};
+use sql::{Drawn, Statement, locks::Wanted, schema_fingerprint};
 
 use self::{arrival::Arrival, locks::Taken};
 use super::joint_snapshot::JointSnapshots;
@@ -109,6 +109,7 @@ impl Overlays {
             arrival.durable = Some((durable.version, self.prover.ticket(&durable, part.terms.reads).gate));
         }
         let (mut runs, mut newer, mut has_moved) = (0..MOST_RUNS, None, false);
+        let mut refused = Vec::new();
         let (mut pin, image, mut ran) = loop {
             runs.next().ok_or(Cause::Conflict)?;
             let on = |version| self.pins.make(shard, version, Basis::Nothing, part.claim);
@@ -119,8 +120,10 @@ impl Overlays {
                 None => on(self.joint_snapshots.version_in_effect(shard).await?),
             };
             pin.locks = locks.take();
-            let Some((image, mut ran)) =
-                self.health.unless_canceled(cancel, pin!(self.run(shard, part, &pin, footing))).await?
+            let Some((image, mut ran)) = self
+                .health
+                .unless_canceled(cancel, pin!(self.run(shard, part, &pin, footing, &refused)))
+                .await?
             else {
                 return Ok(Reply::Forgotten);
             };
@@ -130,7 +133,10 @@ impl Overlays {
             let may_wait = footing == Footing::Newest || footing != Footing::Pinned && is_told_here;
             let taken = self
                 .health
-                .unless_canceled(cancel, pin!(self.take_locks(shard, part, &mut pin, &ran, may_wait)))
+                .unless_canceled(
+                    cancel,
+                    pin!(self.take_locks(shard, part, &mut pin, &ran, may_wait, footing)),
+                )
                 .await?;
             match taken {
                 Taken::All => break (pin, image, ran),
@@ -140,6 +146,7 @@ impl Overlays {
                 }
                 Taken::Refused(_, error) => return Err(error.into()),
                 _ if cancel.initialized() => return Err(Refusal::Canceled),
+                Taken::Busy(wanted) => refused.push(wanted),
                 Taken::Missed if may_wait => {}
                 Taken::Outdated(version) if is_new => (newer, has_moved) = (Some(version), true),
                 Taken::Missed | Taken::Outdated(_) => {
@@ -151,9 +158,14 @@ impl Overlays {
             }
             locks = pin.locks;
         };
-        ran.results.answers.iter_mut().for_each(locks::abridge);
-        let has_locked =
-            part.course.stops_writers || ran.results.answers.iter().any(|answer| !answer.locks.is_empty());
+        // A step that only takes the locks for a joint snapshot needs them all until then.
+        if let Some(holder) = pin.locks.as_ref().filter(|_| reveal.when_settled || footing != Footing::Newest)
+        {
+            locks::release_undone(holder, part.course.steps, &ran);
+        }
+        locks::abridge(&mut ran);
+        let has_locked = part.course.stops_writers
+            || ran.results.answers.iter().any(|answer| answer.locks.iter().any(Wanted::is_lock));
         if let Some(after) = &ran.image {
             pin.overlay.advance(part, [&pin.base.state, &image, after], self.shared.engine.pool())?;
         }
@@ -205,6 +217,7 @@ impl Overlays {
         part: &Arc<Part>,
         pin: &Pin,
         footing: Footing,
+        refused: &[Wanted],
     ) -> Result<Option<(Image, Ran)>, Refusal> {
         let from = if footing == Footing::Overlay { part.course.from } else { 0 };
         let Some(mut image) = pin.overlay.after(from, &pin.base.state).cloned() else {
@@ -216,6 +229,7 @@ impl Overlays {
             image = restored.map_or(image, |change| change.image);
         }
         let mut effort = windows::effort_on(pin, part);
+        effort.refused = refused.to_vec();
         pin.reader.tenant.get_or_init(|| part.tenant().clone());
         let before = image.fetched_so_far();
         let mut ran = pin

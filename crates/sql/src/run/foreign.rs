@@ -162,11 +162,18 @@ impl Changer<'_> {
         Ok(is_there)
     }
 
-    /// FOR KEY SHARE, as in PostgreSQL.
+    /// FOR KEY SHARE, as in PostgreSQL. A deferred key locks nothing while its transaction is open. COMMIT runs the statement
+    /// again if others hold locks, and waits for them then.
     fn lock_parent(&self, link: &Link, child: &Row) -> Result<()> {
         let (connection, types) = (self.runner.connection, &link.parent_locator);
-        let is_heeded = connection.context().locks.heeds_changes();
-        if is_heeded && let Some(parent) = self.runner.first(&link.parent_exists, Inputs::of(child), types)? {
+        let (is_heeded, is_open) = {
+            let locks = &connection.context().locks;
+            (locks.heeds_changes(), locks.locking.listing != crate::locks::Listing::Taken)
+        };
+        if is_heeded
+            && !(is_open && link.key.deferrable && self.is_deferred(link.key.id, link.key.deferred)?)
+            && let Some(parent) = self.runner.first(&link.parent_exists, Inputs::of(child), types)?
+        {
             let key = types.iter().zip(&parent).map(|(ty, value)| ty.to_cell(value));
             connection.context().locks.note_reference(link.key.parent, key);
         }
@@ -316,6 +323,7 @@ impl Changer<'_> {
             }
         }
         if !matches!(action, Action::Nothing | Action::Restrict) {
+            runner.connection.context().locks.note_write(child.id);
             if child.triggered.is_some() {
                 self.watch(&child);
                 let event =

@@ -214,6 +214,13 @@ impl<'a> Changer<'a> {
                 let values = (0..table.width).map(|position| at(table, &new)(&position));
                 self.execute(self.bare_insert.as_ref().unwrap_or(&table.insert), values)
                     .map_err(|error| self.explain(error, table, None, &new))?;
+                if table.types.len() > table.width {
+                    let connection = self.runner.connection;
+                    connection
+                        .context()
+                        .locks
+                        .note_new_row(table.id, connection.sqlite().last_insert_rowid());
+                }
                 self.changed(table, None, Some(new), &[])
             }
             Change::Update { old, new, assignment } => {

@@ -50,7 +50,9 @@ impl Changer<'_> {
     ) -> Result<u64> {
         let (connection, mut count) = (self.runner.connection, 0);
         if let Step::Write(write) = step {
-            connection.context().locks.note_write(write.table.id);
+            let locks = &mut connection.context().locks;
+            write.returning.iter().for_each(|_| locks.note_returning());
+            locks.note_write(write.table.id);
         }
         if let Step::Write(write) = step
             && !matches!(write.kind, WriteKind::Insert(..))
@@ -581,7 +583,10 @@ impl Changer<'_> {
         let values =
             (condition == Value::Bool(true)).then(|| runner.values(&update.values, both)).transpose()?;
         self.set_target(table, false);
-        let Some(values) = values else { return Ok(None) };
+        let Some(values) = values else {
+            self.lock_row(table, &old, Some(&old));
+            return Ok(None);
+        };
         let Some(change) = self.before_row(table, self.updated(table, old, &update.assignment, values)?)?
         else {
             return Ok(None);

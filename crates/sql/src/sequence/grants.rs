@@ -147,7 +147,7 @@ pub(crate) struct Grants {
     given: Vec<Grant>,
     /// What it is to [read](super::readings) in place of these counters.
     pub(super) known: Positions,
-    /// Once it has been answered, the rows that SKIP LOCKED gave it, in order.
+    /// Once it has been answered, the rows that SKIP LOCKED gave it and its [remarks](crate::locks::Wanted::is_lock), in order.
     pub took: Option<std::sync::Arc<[crate::locks::Target]>>,
 }
 

@@ -28,7 +28,7 @@ use super::{
     read,
 };
 use crate::{
-    locks::{self, IfLocked, Listing, Mode, Target, Wanted},
+    locks::{self, IfLocked, Listing, Mode, Notes, Wanted},
     run::MemberRows,
     stored, system,
     variables::Datum,
@@ -178,15 +178,16 @@ fn cells<'a>(call: &'a Call, first: usize) -> Result<Vec<values::Cell<'a>>> {
     (first..call.len()).map(|at| super::cell(call.get_raw(at))).collect()
 }
 
-fn row_lock(call: &Call) -> Result<Wanted> {
+/// `None` for a row that needs none.
+fn row_lock(call: &Call, locks: &Notes) -> Result<Option<Wanted>> {
     let [table, strength, if_locked] =
         [0, 1, 2].map(|at| call.get_raw(at).as_i64().unwrap_or_default() as u32);
-    Ok(Wanted {
+    Ok(locks.target(table, cells(call, 3)?.into_iter()).map(|target| Wanted {
         table,
-        target: Target::row(table, cells(call, 3)?.into_iter()),
+        target,
         mode: Mode::ON_ROWS[strength as usize],
         if_locked: [IfLocked::Wait, IfLocked::Skip, IfLocked::Fail][if_locked as usize],
-    })
+    }))
 }
 
 fn text<'a>(call: &'a Call, at: usize) -> &'a str {
@@ -205,7 +206,9 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
     }
 
     scalar!(names::LOCK, volatile, |call, context| {
-        context.locks.want(row_lock(call)?);
+        if let Some(wanted) = row_lock(call, &context.locks)? {
+            context.locks.want(wanted);
+        }
         Ok(true)
     });
     scalar!(names::CONTENTS, volatile, |call, context| Ok(match call.len() {
@@ -213,7 +216,9 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
         _ => locks::hash(0, cells(call, 0)?.into_iter()) as i64,
     }));
     scalar!(names::SPARE_PAGES, volatile, |_call, context| Ok(context.spare_pages));
-    scalar!(names::SKIPS, volatile, |call, context| Ok(context.locks.skips(&row_lock(call)?)));
+    scalar!(names::SKIPS, volatile, |call, context| {
+        Ok(row_lock(call, &context.locks)?.is_some_and(|wanted| context.locks.skips(&wanted)))
+    });
     for (name, flags) in [(names::CALL, steady), (names::CALL_VOLATILE, volatile)] {
         let functions = Resolved::new(Callee::from_symbol);
         let shared = shared();

@@ -51,6 +51,7 @@ pub struct Subtransaction {
     rows: Option<crate::feed::Captured>,
     settings: super::settings::Kept,
     errands: usize,
+    locks: crate::locks::Mark,
     /// Once it has ended, if it has written.
     mark: Option<Option<Mark>>,
 }
@@ -59,6 +60,7 @@ impl Subtransaction {
     pub fn begin(connection: &Connection) -> Self {
         let mut context = connection.context();
         let (rows, settings) = (context.owed.rows.clone(), context.keep_settings());
+        let locks = context.locks.begin_block();
         let (notifications, running) = (context.owed.notifications.clone(), context.running());
         running.guarded += 1;
         let (touched, cursors) = (running.overlap.touched.len(), running.cursors.count);
@@ -71,6 +73,7 @@ impl Subtransaction {
             rows,
             settings,
             errands: running.sequel.errands.len(),
+            locks,
             mark: None,
         }
     }
@@ -83,6 +86,7 @@ impl Subtransaction {
     pub fn undo(self, connection: &Connection) -> Result<()> {
         connection.context().owed.notifications = self.notifications;
         connection.context().owed.rows = self.rows;
+        connection.context().locks.undo_block(self.locks);
         connection.context().restore_settings(self.settings);
         connection.context().running().overlap.touched.truncate(self.touched);
         self.mark.map_or(Ok(()), |mark| undo(connection, mark, self.schema))

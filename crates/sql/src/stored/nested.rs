@@ -67,7 +67,6 @@ pub fn run(
     crate::permit::check_inside(connection, plan)?;
     let mut context = connection.context();
     admit(&mut context, plan)?;
-    plan.table_locks.iter().for_each(|&lock| context.locks.want(lock));
     let running = context.running();
     let (schema, caller) = (running.schema.clone(), running.caller.clone());
     running.overlap.check_reads(&plan.reads, &schema.catalog)?;
@@ -92,6 +91,8 @@ pub fn run(
     }
 
     let mut context = connection.context();
+    let outer_query = context.locks.begin_query(own.depth);
+    context.locks.want_tables(plan);
     context.running().overlap.begin(own);
     let outer = (std::mem::take(&mut context.shelf), std::mem::replace(&mut context.writes, plan.writes));
     context.shelf.transitions.extend(transitions.iter().map(|table| (table.clone(), None)));
@@ -117,7 +118,8 @@ pub fn run(
     let mut context = connection.context();
     context.running().overlap.end();
     (context.shelf, context.writes) = outer;
-    done.map_err(|error| context.error.take().unwrap_or(error)).map_err(|error| context.censor(error))
+    let done = done.map_err(|error| context.error.take().unwrap_or(error));
+    context.locks.end_query(outer_query).and(done).map_err(|error| context.censor(error))
 }
 
 fn admit(context: &mut Context, plan: &Plan) -> Result<()> {

@@ -89,7 +89,11 @@ impl Steps {
             ![SqlState::LOCK_NOT_AVAILABLE, SqlState::DEADLOCK].contains(&error.state)
                 || error.details.as_ref().is_some_and(|details| details.context.is_some())
         };
-        let failure = results.error.as_ref().filter(is_of_data).map(Answer::of_failure);
+        let failure = results.error.as_ref().filter(is_of_data).map(|error| {
+            let mut failure = Answer::of_failure(error);
+            failure.locks = results.unanswered().flat_map(|it| it.locks.iter().copied()).collect();
+            failure
+        });
         let answers = results
             .answers
             .iter()
@@ -97,7 +101,7 @@ impl Steps {
             .chain(failure.iter().map(|it| (it, Flow::Failed)));
         for (mut statement, (answer, flow)) in statements.into_iter().zip(answers) {
             statement.note_answer(answer);
-            if !answer.locks.is_empty() {
+            if flow == Flow::Run && answer.locks.iter().any(|it| it.is_lock()) {
                 (self.first_locker, self.has_locked) = (self.first_locker.or(Some(self.all.len())), true);
             }
             (statement.savepoint, statement.flow) = (savepoint, flow);

@@ -7,12 +7,14 @@ use pages::Image;
 use protocol::Tip;
 use sql::{
     Answer,
-    locks::{IfLocked, Target},
+    locks::{IfLocked, Target, Wanted},
 };
+use values::SqlState;
 
 use super::Overlays;
 use crate::{
     rpc::{
+        message::Footing,
         place::{Wait, Waiter},
         plan::{Goal, Part},
         refusal::{Cause, Refusal},
@@ -31,6 +33,8 @@ const BYTES_PER_LOCK: usize = 256;
 
 pub(super) enum Taken {
     All,
+    /// The statement has given up waiting for this, and must run again, since one of its handlers may catch that.
+    Busy(Wanted),
     /// The statement at this index has given up waiting.
     Refused(usize, values::SqlError),
     /// It has them all, but this newer version should answer it.
@@ -57,12 +61,14 @@ impl Overlays {
         pin: &mut Pin,
         ran: &Ran,
         may_wait: bool,
+        footing: Footing,
     ) -> Result<Taken, Refusal> {
-        let (by, step, answers) = (claimant(part, Goal::Pin), part.course.steps, &ran.results.answers);
+        let (by, step, answers) =
+            (claimant(part, Goal::Pin), part.course.steps, &Vec::from_iter(ran.effects()));
         let all = Vec::from_iter(
-            answers.iter().enumerate().flat_map(|(at, it)| it.locks.iter().map(move |&lock| (at, lock))),
+            answers.iter().enumerate().flat_map(|(at, it)| locks_of(it).map(move |lock| (at, lock))),
         );
-        let targets = Set::from_iter(all.iter().filter(|_| ran.image.is_some()).map(|(_, lock)| lock.target));
+        let targets = Set::from_iter(all.iter().map(|(_, lock)| lock.target));
         pin.locks
             .iter()
             .for_each(|holder| holder.release(step..usize::MAX, |target| targets.contains(&target)));
@@ -77,10 +83,12 @@ impl Overlays {
 
         let (mut attempt, mut relied_on, mut has_waited) =
             (Attempt(Some(holder), step), Set::default(), false);
+        // An earlier try may have found this snapshot too old for these, and then stopped on a newer one for want of something else.
+        let unchecked = if footing == Footing::Overlay { holder.asked_since(step) } else { Set::default() };
         for (index, wanted) in all {
             match holder.ask(by, &wanted, step) {
-                Asked::HeldAlready => continue,
-                Asked::Granted => {}
+                Asked::HeldAlready if !unchecked.contains(&wanted.target) => continue,
+                Asked::HeldAlready | Asked::Granted => {}
                 Asked::Queued(_) if !may_wait || wanted.if_locked == IfLocked::Skip => {
                     return Ok(Taken::Missed);
                 }
@@ -88,12 +96,21 @@ impl Overlays {
                     if let Err(error) =
                         Box::pin(self.runner.lock_waits.wait(shard, part, holder, &wanted, &granted)).await?
                     {
-                        return Ok(Taken::Refused(index, error));
+                        let may_catch =
+                            answers[index].guarded.is_some() && error.state == SqlState::LOCK_NOT_AVAILABLE;
+                        return Ok(if may_catch {
+                            Taken::Busy(wanted)
+                        } else {
+                            Taken::Refused(index, error)
+                        });
                     }
                     has_waited = true;
                 }
             }
-            relied_on.extend(wanted.mode.stops_writers().then_some(wanted.target));
+            // Those who take turns by a lock count on seeing what the last has done, even if it keeps no writer out.
+            relied_on.extend(
+                (wanted.mode.stops_writers() || wanted.mode.excludes(wanted.mode)).then_some(wanted.target),
+            );
         }
         if holder.is_broken() {
             return Err(Cause::PinLost.into());
@@ -128,7 +145,7 @@ impl Overlays {
         &self,
         shard: &Shard,
         part: &Part,
-        answers: &[Answer],
+        answers: &[&Answer],
         [old, new]: [&Image; 2],
     ) -> bool {
         let mut statements = part.statements[..answers.len()].to_vec();
@@ -143,22 +160,52 @@ impl Overlays {
             let mut effort = Effort::default();
             effort.compares_rows = true;
             let ran = self.runner.run_in_place(shard, image, &alone, Goal::Pin, &mut effort).await.ok()?;
-            Some(Vec::from_iter(
-                ran.results.answers.into_iter().map(|answer| (answer.digest(), answer.locks)),
-            ))
+            let effects = Vec::from_iter(ran.effects().map(|answer| (answer.digest(), answer.locks.clone())));
+            Some((effects, ran.unanswered.and(ran.results.error)))
         };
         let before = on(old).await;
         before.is_none() || before != on(new).await
     }
 }
 
-/// Leaves only what the client's node needs: the rows that SKIP LOCKED took, and one lock that stops writers.
+fn locks_of(answer: &Answer) -> impl Iterator<Item = Wanted> {
+    answer.locks.iter().copied().filter(Wanted::is_lock)
+}
+
+fn is_undone(answer: &Answer, target: Target) -> bool {
+    answer.guarded.as_ref().is_some_and(|it| it.undone.contains(&target))
+}
+
+/// Gives up the locks of the work that an error has undone, now that the step has its answers.
+pub(super) fn release_undone(holder: &Holder, step: usize, ran: &Ran) {
+    if ran.image.is_none() {
+        holder.undo(step..usize::MAX);
+    } else if ran.effects().any(|answer| answer.guarded.is_some()) {
+        let all =
+            ran.effects().flat_map(|answer| locks_of(answer).filter(|it| !is_undone(answer, it.target)));
+        let standing = Set::from_iter(all.map(|it| it.target));
+        holder.release(step..usize::MAX, |target| standing.contains(&target));
+    }
+}
+
+/// Leaves only what the client's node needs: what a replay must know of SKIP LOCKED, and one lock that stops writers.
 /// Even FOR KEY SHARE stops some.
-pub(super) fn abridge(answer: &mut Answer) {
+pub(super) fn abridge(ran: &mut Ran) {
+    ran.results.answers.iter_mut().for_each(abridge_answer);
+    if let Some(mut failed) = ran.unanswered.take() {
+        failed.locks = failed.locks.iter().copied().filter(|it| it.if_locked == IfLocked::Skip).collect();
+        if !failed.locks.is_empty() {
+            ran.results.add_unanswered(*failed);
+        }
+    }
+}
+
+fn abridge_answer(answer: &mut Answer) {
     let (mut is_first, is_query) = (true, answer.command == sql::Command::Select);
     let needed = answer.locks.iter().filter(|it| {
         it.if_locked == IfLocked::Skip
             || (is_query && matches!(it.target, Target::Row(_)) || it.mode.stops_writers())
+                && !is_undone(answer, it.target)
                 && std::mem::take(&mut is_first)
     });
     answer.locks = needed.copied().collect();

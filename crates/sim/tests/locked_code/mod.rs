@@ -1,0 +1,316 @@
+//! Locks where they meet stored code, errors, deferred work and the second run at COMMIT.
+
+use futures::join;
+use sim::Cluster;
+
+use super::{Client, LOCK, SECOND, ask, on_three_nodes};
+
+/// Two connections, once the first has run this.
+async fn two_after(cluster: &Cluster, set_up: &str) -> (Client, Client) {
+    let (mut first, second) = (Client::new(cluster, 1).await, Client::new(cluster, 2).await);
+    assert_eq!(first.say(&format!("CREATE TABLE noise (n int); {set_up}")).await, "");
+    (first, second)
+}
+
+fn function(head: &str, returns: &str, body: &str) -> String {
+    format!("CREATE FUNCTION {head} RETURNS {returns} LANGUAGE plpgsql AS $$ BEGIN {body}; END $$")
+}
+
+/// So that COMMIT has to run its statements again.
+async fn disturb(cluster: &Cluster) {
+    assert_eq!(ask(cluster, "INSERT INTO shop.noise VALUES (1)").await, "");
+}
+
+/// The answers of a query that must wait for `holder`, and of the query with which the holder ends.
+async fn behind(cluster: &Cluster, waiter: (&mut Client, &str), holder: (&mut Client, &str)) -> [String; 2] {
+    let end = async {
+        cluster.sleep(3 * SECOND).await;
+        holder.0.say(holder.1).await
+    };
+    join!(waiter.0.say(waiter.1), end).into()
+}
+
+const SET_TO_500: &str = "UPDATE balance SET cents = 500; COMMIT";
+const JOBS: &str = "CREATE TABLE jobs (id int PRIMARY KEY)";
+const NEXT_JOB: &str = "SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+
+#[test]
+fn a_replay_that_goes_another_way_skips_no_free_row() {
+    let by_key = "SELECT id FROM jobs WHERE pg_try_advisory_xact_lock(id) LIMIT 1";
+    for (moment, claim) in [("AFTER", NEXT_JOB), ("BEFORE", NEXT_JOB), ("AFTER", by_key)] {
+        // The first run takes no row or one, and the replay needs one more.
+        for (amounts, other, expected) in [("(60)", 60, "80:2"), ("(110), (60)", 35, "95:1")] {
+            on_three_nodes(async |cluster| {
+                let top_up = format!(
+                    "UPDATE balance SET cents = cents - NEW.cents;
+                    IF (SELECT cents FROM balance) < 0 THEN
+                        DELETE FROM jobs WHERE id = ({claim});
+                        IF FOUND THEN UPDATE balance SET cents = cents + 100; END IF;
+                    END IF;
+                    RETURN NEW"
+                );
+                let set_up = format!(
+                    "{JOBS}; INSERT INTO jobs VALUES (1), (2), (3); CREATE TABLE spent (cents int); {};
+                    CREATE TRIGGER top_up {moment} INSERT ON spent FOR EACH ROW EXECUTE FUNCTION top_up()",
+                    function("top_up()", "trigger", &top_up)
+                );
+                let (mut first, mut second) = two_after(cluster, &set_up).await;
+                first.say("BEGIN").await;
+                assert_eq!(first.say(&format!("INSERT INTO spent VALUES {amounts}")).await, "");
+                assert_eq!(second.say(&format!("INSERT INTO spent VALUES ({other})")).await, "");
+                assert_eq!(first.say("COMMIT").await, "", "{moment} {claim} {amounts}");
+                let stored = "SELECT cents || ':' || (SELECT count(*) FROM jobs) FROM balance";
+                assert_eq!(first.say(stored).await, expected, "{moment} {claim}");
+            });
+        }
+    }
+}
+
+#[test]
+fn one_statement_stores_nothing_that_rests_on_skipping_a_free_row() {
+    on_three_nodes(async |cluster| {
+        let (mut first, mut second) =
+            two_after(cluster, &format!("{JOBS}; INSERT INTO jobs VALUES (1)")).await;
+        let spend = "WITH spent AS (UPDATE balance SET cents = cents - 60) DELETE FROM jobs WHERE id = \
+            (SELECT id FROM jobs WHERE id <= (SELECT count(*) FROM noise) LIMIT 1 FOR UPDATE SKIP LOCKED)";
+        first.say("BEGIN").await;
+        assert_eq!(first.say(spend).await, "");
+        second.say("INSERT INTO noise VALUES (1)").await;
+        assert_eq!(first.say("COMMIT").await, "40001");
+    });
+}
+
+#[test]
+fn workers_keep_what_they_were_told_when_jobs_come_and_go() {
+    on_three_nodes(async |cluster| {
+        let claim = function(
+            "claim(key int)",
+            "bool",
+            "INSERT INTO noise VALUES (key); RETURN pg_try_advisory_xact_lock(key)",
+        );
+        let (mut worker, mut other) = two_after(cluster, &format!("{JOBS}; {claim}")).await;
+        let batch = "DELETE FROM jobs WHERE id IN (SELECT id FROM jobs ORDER BY id LIMIT 9 FOR UPDATE SKIP LOCKED) RETURNING id";
+        for (told, new_job) in [("", 5), ("5", 4)] {
+            assert_eq!(worker.say(&format!("BEGIN; {batch}")).await, told);
+            other.say(&format!("INSERT INTO jobs VALUES ({new_job})")).await;
+            assert_eq!(worker.say("COMMIT").await, "");
+        }
+        assert_eq!(other.say("BEGIN; SELECT claim(1)").await, "t");
+        assert_eq!(worker.say("BEGIN; SELECT claim(1)").await, "f");
+        assert_eq!([other.say("COMMIT").await, worker.say("COMMIT").await], ["", ""]);
+    });
+}
+
+#[test]
+fn a_job_that_has_failed_can_be_recorded() {
+    for claim in [NEXT_JOB, "SELECT 1 WHERE pg_try_advisory_xact_lock(1)"] {
+        on_three_nodes(async |cluster| {
+            let work =
+                function("work()", "void", &format!("IF EXISTS ({claim}) THEN RAISE 'declined'; END IF"));
+            let (mut worker, _) =
+                two_after(cluster, &format!("{JOBS}; INSERT INTO jobs VALUES (1); {work}")).await;
+            assert_eq!(worker.say("BEGIN; SAVEPOINT s; SELECT work()").await, "P0001");
+            assert_eq!(worker.say("ROLLBACK TO s; UPDATE balance SET cents = 0").await, "");
+            assert_eq!(ask(cluster, "INSERT INTO shop.jobs VALUES (0)").await, "");
+            assert_eq!(worker.say("COMMIT").await, "");
+        });
+    }
+}
+
+#[test]
+fn code_raises_no_error_before_it_has_its_lock() {
+    let check = "IF (SELECT cents FROM balance FOR UPDATE) < 300 THEN RAISE 'too little'; END IF; \
+        INSERT INTO receipts DEFAULT VALUES; RETURN 'paid'";
+    for body in [check.into(), format!("{check}; EXCEPTION WHEN raise_exception THEN RETURN 'declined'")] {
+        for opening in ["", "BEGIN", "BEGIN; TABLE noise", "BEGIN; TABLE mill.public.balance"] {
+            on_three_nodes(async |cluster| {
+                let (mut holder, mut payer) = two_after(
+                    cluster,
+                    &format!("CREATE TABLE receipts (id serial); {}", function("pay()", "text", &body)),
+                )
+                .await;
+                holder.say(LOCK).await;
+                payer.say(&format!("SELECT 1; {opening}")).await;
+                let told = behind(cluster, (&mut payer, "SELECT pay()"), (&mut holder, SET_TO_500)).await;
+                assert_eq!(told, ["paid", ""], "{opening}");
+                payer.say("ROLLBACK; UPDATE balance SET cents = 0").await;
+                payer.say(&format!("SELECT 1; {opening}")).await;
+                holder.say("UPDATE balance SET cents = 500").await;
+                assert_eq!(payer.say("SELECT pay()").await, "paid", "{opening}");
+            });
+        }
+    }
+}
+
+#[test]
+fn what_a_handler_made_of_a_busy_row_stands_at_commit() {
+    for wish in ["PERFORM FROM balance FOR UPDATE NOWAIT", "UPDATE balance SET cents = 1", "LOCK balance"] {
+        on_three_nodes(async |cluster| {
+            let body = format!("{wish}; RETURN 'free'; EXCEPTION WHEN lock_not_available THEN RETURN 'busy'");
+            let (mut holder, mut worker) = two_after(cluster, &function("attempt()", "text", &body)).await;
+            worker.say("SET lock_timeout = '1s'").await;
+            holder.say(LOCK).await;
+            assert_eq!(worker.say("SELECT attempt()").await, "busy", "{wish}");
+            worker.say("BEGIN").await;
+            assert_eq!(worker.say("INSERT INTO noise VALUES (1); SELECT attempt()").await, "busy", "{wish}");
+            assert_eq!([holder.say(SET_TO_500).await, worker.say("COMMIT").await], ["", ""], "{wish}");
+            assert_eq!(worker.say("TABLE balance").await, "500");
+        });
+    }
+}
+
+#[test]
+fn no_kind_of_commit_changes_a_locked_row() {
+    on_three_nodes(async |cluster| {
+        let set_up = format!(
+            "CREATE TABLE many (id int PRIMARY KEY, n int); INSERT INTO many SELECT generate_series(1, 20000), 0;
+            CREATE TABLE entries (n int); {};
+            CREATE CONSTRAINT TRIGGER post AFTER INSERT ON entries INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION post()",
+            function("post()", "trigger", "UPDATE many SET n = n + 1 WHERE id = 20000; RETURN NULL")
+        );
+        let (mut holder, mut writer) = two_after(cluster, &set_up).await;
+        let large =
+            format!("BEGIN; UPDATE many SET n = n + 1 WHERE id > 18000 AND '{}' > ''", "x".repeat(40_000));
+        for (round, (earlier, last)) in [
+            ("SELECT 1", "INSERT INTO entries VALUES (1)"),
+            ("BEGIN; INSERT INTO entries VALUES (1)", "COMMIT"),
+            ("BEGIN; UPDATE many SET n = n + 1", "COMMIT"),
+            (&large, "COMMIT"),
+        ]
+        .into_iter()
+        .enumerate()
+        {
+            writer.say(earlier).await;
+            assert_eq!(
+                holder.say("BEGIN; SELECT n FROM many WHERE id = 20000 FOR UPDATE").await,
+                (11 * round).to_string()
+            );
+            let end = "UPDATE many SET n = n + 10 WHERE id = 20000; COMMIT";
+            assert_eq!(behind(cluster, (&mut writer, last), (&mut holder, end)).await, ["", ""], "{round}");
+        }
+    });
+}
+
+#[test]
+fn a_deferred_key_locks_its_parent_only_at_commit() {
+    on_three_nodes(async |cluster| {
+        let set_up = format!(
+            "{JOBS}; INSERT INTO jobs VALUES (1); CREATE TABLE logs (job int REFERENCES jobs INITIALLY DEFERRED)"
+        );
+        let (mut first, mut second) = two_after(cluster, &set_up).await;
+        for client in [&mut first, &mut second] {
+            client.say("BEGIN").await;
+            assert_eq!(client.say("INSERT INTO logs VALUES (1)").await, "");
+        }
+        assert_eq!(first.say("SELECT id FROM jobs FOR UPDATE NOWAIT").await, "1");
+        let told = behind(
+            cluster,
+            (&mut second, "COMMIT"),
+            (&mut first, "DELETE FROM logs; DELETE FROM jobs; COMMIT"),
+        )
+        .await;
+        assert_eq!(told, ["23503", ""]);
+    });
+}
+
+#[test]
+fn the_next_holder_of_a_table_sees_what_the_last_has_done() {
+    on_three_nodes(async |cluster| {
+        let (mut first, mut second) = two_after(cluster, "").await;
+        let lock = "BEGIN; LOCK balance IN SHARE UPDATE EXCLUSIVE MODE";
+        first.say(lock).await;
+        assert_eq!(behind(cluster, (&mut second, lock), (&mut first, SET_TO_500)).await, ["", ""]);
+        assert_eq!(second.say("TABLE balance").await, "500");
+    });
+}
+
+#[test]
+fn a_lock_lasts_as_long_as_its_transaction() {
+    on_three_nodes(async |cluster| {
+        let (mut holder, mut other) = two_after(cluster, "").await;
+        holder.say(&format!("SET idle_in_transaction_session_timeout = 0; {LOCK}")).await;
+        cluster.sleep(660 * SECOND).await;
+        assert_eq!(other.say("SELECT cents FROM balance FOR UPDATE NOWAIT").await, "55P03");
+        assert_eq!(holder.say(SET_TO_500).await, "");
+    });
+}
+
+#[test]
+fn a_cursor_that_takes_advisory_locks_gives_all_its_rows() {
+    on_three_nodes(async |cluster| {
+        let (mut worker, mut other) =
+            two_after(cluster, &format!("{JOBS}; INSERT INTO jobs SELECT generate_series(1, 400)")).await;
+        let declare = "BEGIN; DECLARE c CURSOR FOR SELECT 'x', repeat('y', 600) FROM jobs WHERE";
+        worker.say(&format!("{declare} pg_try_advisory_xact_lock(id)")).await;
+        assert_eq!(worker.say("FETCH ALL c").await.len(), 400);
+        assert_eq!(other.say("SELECT id FROM jobs WHERE pg_try_advisory_xact_lock(id)").await, "");
+        worker
+            .say(&format!(
+                "ROLLBACK; {declare} CASE WHEN id < 300 THEN true ELSE pg_try_advisory_xact_lock(id) END"
+            ))
+            .await;
+        assert_eq!(worker.say("FETCH ALL c").await, "0A000");
+    });
+}
+
+#[test]
+fn a_read_of_the_past_is_given_no_advisory_lock() {
+    on_three_nodes(async |cluster| {
+        let (mut reader, _) =
+            two_after(cluster, &function("claim()", "bool", "RETURN pg_try_advisory_xact_lock(1)")).await;
+        reader.say("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot()").await;
+        assert_eq!(reader.say("SELECT claim()").await, "0A000");
+    });
+}
+
+#[test]
+fn a_replay_reads_the_same_clock() {
+    on_three_nodes(async |cluster| {
+        let (mut writer, _) =
+            two_after(cluster, "CREATE TABLE events (at timestamptz DEFAULT clock_timestamp())").await;
+        let event = "INSERT INTO events DEFAULT VALUES RETURNING at";
+        writer.say(&format!("{LOCK}; {event}; SAVEPOINT s; {event}")).await;
+        disturb(cluster).await;
+        assert_eq!(writer.say("COMMIT; SELECT count(DISTINCT at) FROM events").await, "2");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the holder has lost its row")]
+fn known_bug_returning_locks_nothing_before_an_advisory_lock_in_the_first_query() {
+    on_three_nodes(async |cluster| {
+        let (mut holder, mut writer) = two_after(cluster, "").await;
+        holder.say("BEGIN; UPDATE balance SET cents = cents - 1 RETURNING cents; SELECT pg_advisory_xact_lock(1)").await;
+        let told =
+            behind(cluster, (&mut writer, "UPDATE balance SET cents = 0"), (&mut holder, "COMMIT")).await;
+        assert_eq!(told, ["", ""], "the holder has lost its row");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it has read from before its lock")]
+fn known_bug_a_lock_is_granted_on_a_snapshot_from_before_its_last_holder() {
+    on_three_nodes(async |cluster| {
+        let (mut first, mut second) = two_after(cluster, "").await;
+        second.say("BEGIN; TABLE balance").await;
+        first.say(&format!("{LOCK}; INSERT INTO noise VALUES (1); COMMIT")).await;
+        second.say("SELECT FROM balance FOR UPDATE").await;
+        assert_eq!(second.say("SELECT count(*) FROM noise").await, "1", "it has read from before its lock");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the row has two holders")]
+fn known_bug_locks_through_a_partition_and_its_parent_do_not_meet_without_a_key() {
+    on_three_nodes(async |cluster| {
+        let set_up = "CREATE TABLE whole (id int) PARTITION BY RANGE (id); CREATE TABLE part PARTITION OF whole DEFAULT; \
+            INSERT INTO whole VALUES (1)";
+        let (mut first, mut second) = two_after(cluster, set_up).await;
+        assert_eq!(first.say("BEGIN; SELECT id FROM whole FOR UPDATE").await, "1");
+        assert_eq!(
+            second.say("SELECT id FROM part FOR UPDATE NOWAIT").await,
+            "55P03",
+            "the row has two holders"
+        );
+    });
+}

@@ -1,0 +1,322 @@
+//! Noting the locks of the statement that is running. They are listed however it ends, since an error that it raises may
+//! rest on a row that it should have waited for.
+
+use std::{collections::BTreeSet, mem, ops::Range};
+
+use values::{Cell, Result, SqlError, SqlState, fail};
+
+use super::{
+    Guarded, IfLocked, Listing, Locking, Mode, Target, Wanted,
+    replay::{EVERY_QUERY, Replay},
+};
+use crate::{Answer, Statement, catalog::Id, plan::Plan};
+
+/// A statement that locks more rows than this locks their tables instead.
+const MOST_ROWS: usize = 50_000;
+/// One that changes more without reading them back holds no lock on the rest.
+const MOST_CHANGES: usize = 1000;
+
+/// For each table without a primary key, the rowid of the first row that an open transaction has added to it. All later
+/// ones are its own too. Others give those numbers to other rows, so they cannot name a lock. Nor do they need one.
+pub(crate) type NewRows = Vec<(Id, i64)>;
+
+#[derive(Default)]
+pub(crate) struct Notes {
+    pub locking: Locking,
+    pub new_rows: NewRows,
+    /// The advisory locks among those that it wants.
+    pub advisory: Vec<crate::advisory::Lock>,
+    /// How many [calls](crate::advisory::Calls) the run has left to its session.
+    pub calls: usize,
+    own: OfStatement,
+}
+
+#[derive(Default)]
+struct OfStatement {
+    is_step: bool,
+    replay: Option<Replay>,
+    /// Whether it reads back what it changes.
+    returns_rows: bool,
+    /// The connection's count of changed rows when it began.
+    changes_before: u64,
+    wanted: Vec<Wanted>,
+    /// Set once it has entered a block with handlers: the parts of `wanted` that those have undone, in order.
+    undone: Option<Vec<Range<usize>>>,
+    remarks: BTreeSet<Wanted>,
+    /// Whether it has run a query that would not wait for a lock.
+    has_probed: bool,
+    /// How many of its queries have a number.
+    numbered: u32,
+    /// Some of its rows have been cut off as a [window](crate::window).
+    is_cut: bool,
+    query: Query,
+}
+
+/// The innermost statement of SQL that is running.
+#[derive(Default)]
+pub(crate) struct Query {
+    /// How many calls of stored code it is inside.
+    depth: usize,
+    /// Given when it first asks whether to skip a row.
+    number: Option<u32>,
+    has_passed_free_row: bool,
+    has_retaken: bool,
+    /// It fails at its end, since this lock was not to be had.
+    refused: Option<Wanted>,
+}
+
+/// Where a block with handlers began.
+pub(crate) struct Mark(usize, NewRows);
+
+impl Notes {
+    pub fn begin_statement(&mut self, statement: &Statement, plan: &Plan, changes: u64) {
+        self.own = OfStatement {
+            is_step: statement.is_step(),
+            replay: statement.rows_taken().map(Replay::new),
+            returns_rows: plan.columns.is_some(),
+            changes_before: changes,
+            ..OfStatement::default()
+        };
+        self.want_tables(plan);
+    }
+
+    /// Gives the error that takes the place of the statement's own outcome, if there is one.
+    pub fn end_statement(&mut self, changes: u64) -> Result<()> {
+        self.end_query(Query::default())?;
+        if changes == self.own.changes_before {
+            if self.own.has_probed {
+                self.remark(Some(Wanted::remark_on_query(EVERY_QUERY)));
+            }
+        } else if self.own.replay.as_ref().is_some_and(|replay| !replay.may_change()) {
+            fail!(RETRY, "the rows that SKIP LOCKED would take have changed");
+        }
+        Ok(())
+    }
+
+    /// Hands over all that the statement has noted.
+    pub fn list_in(&mut self, answer: &mut Answer) {
+        let OfStatement { mut wanted, undone, remarks, .. } = mem::take(&mut self.own);
+        answer.guarded = undone.filter(|_| !wanted.is_empty()).map(|ranges| {
+            let is_undone = |at: usize| {
+                let range = ranges.get(ranges.partition_point(|range| range.end <= at));
+                range.is_some_and(|range| range.contains(&at)) && wanted[at].if_locked != IfLocked::Skip
+            };
+            let targets = |undone: bool| {
+                let places = (0..wanted.len()).filter(|&at| is_undone(at) == undone);
+                BTreeSet::from_iter(places.map(|at| wanted[at].target))
+            };
+            Box::new(Guarded { undone: &targets(true) - &targets(false) })
+        });
+        wanted.extend(remarks);
+        answer.locks = wanted.into();
+    }
+
+    /// Returns the query that it runs inside.
+    pub fn begin_query(&mut self, depth: usize) -> Query {
+        mem::replace(&mut self.own.query, Query { depth, ..Query::default() })
+    }
+
+    pub fn end_query(&mut self, outer: Query) -> Result<()> {
+        let query = mem::replace(&mut self.own.query, outer);
+        if let Some(replay) = self.own.replay.as_mut().filter(|_| query.has_passed_free_row) {
+            replay.has_passed_free_row = true;
+            replay.has_strayed |= !query.has_retaken;
+        }
+        query.refused.map_or(Ok(()), |wanted| Err(wanted.refusal()))
+    }
+
+    pub fn begin_block(&mut self) -> Mark {
+        self.own.undone.get_or_insert_default();
+        Mark(self.own.wanted.len(), self.new_rows.clone())
+    }
+
+    /// The block's locks are still waited for, since its rows may be why it failed. A replay need not wait again.
+    pub fn undo_block(&mut self, Mark(start, new_rows): Mark) {
+        let OfStatement { wanted, undone, replay, .. } = &mut self.own;
+        self.new_rows = new_rows;
+        if replay.is_some() && self.locking.listing == Listing::Taken {
+            wanted.truncate(start);
+        } else if let Some(undone) = undone {
+            undone.truncate(undone.partition_point(|range| range.start < start));
+            undone.push(start..wanted.len());
+        }
+    }
+
+    /// Returns whether the rows so far may go as a window. Only a query's first run takes locks, and that ends with its first window.
+    pub fn cut(&mut self) -> bool {
+        self.own.is_cut = self.advisory.is_empty() && !self.own.has_probed;
+        self.own.is_cut
+    }
+
+    /// For a function that takes a lock, inside so many calls of stored code. Returns whether it has it.
+    pub fn take(&mut self, wanted: Wanted, depth: usize) -> Result<bool> {
+        if self.own.is_cut {
+            return Err(SqlError::unsupported(
+                "an advisory lock that a query first asks for after it has given many rows",
+                "Read the query without a cursor, or take the lock in another statement.",
+            ));
+        }
+        // A simple expression in stored code is evaluated without a query of its own.
+        let outer = (depth != self.own.query.depth).then(|| self.begin_query(depth));
+        let has_it = wanted.if_locked != IfLocked::Skip || !self.skips(&wanted);
+        if has_it {
+            self.want(wanted);
+        }
+        outer.map_or(Ok(()), |outer| self.end_query(outer)).map(|()| has_it)
+    }
+
+    pub fn is_taken(&self, wanted: &Wanted) -> bool {
+        self.locking.is_taken.as_ref().is_some_and(|is_taken| is_taken(wanted))
+    }
+
+    fn remark(&mut self, remark: Option<Wanted>) {
+        self.own.remarks.extend(remark.filter(|_| self.locking.listing != Listing::Taken));
+    }
+
+    fn number(&mut self) -> u32 {
+        let OfStatement { query, numbered, has_probed, .. } = &mut self.own;
+        *has_probed = true;
+        *query.number.get_or_insert_with(|| {
+            *numbered += 1;
+            *numbered
+        })
+    }
+
+    pub fn skips(&mut self, wanted: &Wanted) -> bool {
+        let number = self.number();
+        match &self.own.replay {
+            Some(replay) if replay.has(wanted.target) => false,
+            Some(replay) if replay.was_busy(wanted) => true,
+            _ if self.is_taken(wanted) => {
+                self.remark(wanted.remark_on_busy());
+                true
+            }
+            Some(replay) if replay.keeps_to_its_rows(number) => {
+                self.own.query.has_passed_free_row = true;
+                true
+            }
+            _ => false,
+        }
+    }
+
+    fn is_refused(&self, wanted: &Wanted) -> bool {
+        let refused = &self.locking.refused;
+        match &self.own.replay {
+            Some(replay) => replay.was_busy(wanted),
+            // Even NOWAIT waits for a moment, but once is enough.
+            None if wanted.if_locked == IfLocked::Fail => !refused.is_empty() && self.is_taken(wanted),
+            None => refused.contains(wanted) && self.is_taken(wanted),
+        }
+    }
+
+    pub fn want_tables(&mut self, plan: &Plan) {
+        self.own.has_probed |= plan.probes_locks;
+        plan.table_locks.iter().for_each(|&lock| self.want(lock));
+    }
+
+    pub fn want(&mut self, mut wanted: Wanted) {
+        if self.own.query.refused.is_some() {
+            return;
+        } else if wanted.if_locked == IfLocked::Skip {
+            let number = self.number();
+            self.remark(Some(Wanted::remark_on_query(number)));
+            self.own.query.has_retaken |= self.own.replay.as_mut().is_some_and(|it| it.retake(wanted.target));
+        } else {
+            if self.own.wanted.len() >= MOST_ROWS {
+                wanted.target = Target::Table(wanted.table);
+            }
+            if self.is_refused(&wanted) {
+                self.remark(wanted.remark_on_busy());
+                self.own.query.refused = Some(wanted);
+                return;
+            } else if !self.locking.refused.is_empty() {
+                // Code that has tried until it got the lock would try for ever in a replay.
+                wanted.remark_on_busy().inspect(|remark| _ = self.own.remarks.remove(remark));
+            }
+        }
+        let listed = &self.own.wanted;
+        let is_listed = match self.locking.listing {
+            // A row that was not skipped was free, and whoever has locked it since comes after us.
+            Listing::Taken => {
+                listed.is_empty() && wanted.if_locked != IfLocked::Skip && self.is_taken(&wanted)
+            }
+            _ => {
+                let standing = self.own.undone.iter().flatten().last().map_or(0, |range| range.end);
+                !listed[standing..].iter().rev().take(8).any(|recent| *recent == wanted)
+            }
+        };
+        self.own.wanted.extend(is_listed.then_some(wanted));
+    }
+
+    pub fn heeds_changes(&self) -> bool {
+        let OfStatement { wanted, returns_rows, replay, .. } = &self.own;
+        match self.locking.listing {
+            Listing::Explicit => false,
+            _ if replay.as_ref().is_some_and(Replay::met_locks) => true,
+            Listing::Taken => self.locking.is_taken.is_some() && wanted.is_empty(),
+            Listing::All | Listing::Contents => *returns_rows || wanted.len() < MOST_CHANGES,
+        }
+    }
+
+    /// `None` for a row that is new in this transaction, and has only a rowid to tell it by.
+    pub fn target<'a>(&self, table: Id, key: impl Iterator<Item = Cell<'a>>) -> Option<Target> {
+        let (mut key, first_new) = (key.peekable(), self.new_rows.iter().find(|it| it.0 == table));
+        match (first_new, key.peek()) {
+            (Some((_, first_new)), Some(Cell::Integer(rowid))) if rowid >= first_new => None,
+            _ => Some(Target::row(table, key)),
+        }
+    }
+
+    pub fn note_new_row(&mut self, table: Id, rowid: i64) {
+        match self.new_rows.iter_mut().find(|it| it.0 == table) {
+            Some((_, first)) => *first = rowid.min(*first),
+            None => self.new_rows.extend(self.own.is_step.then_some((table, rowid))),
+        }
+    }
+
+    pub fn note_returning(&mut self) {
+        self.own.returns_rows = true;
+    }
+
+    pub fn note_write(&mut self, table: Id) {
+        if self.heeds_changes() {
+            self.want(Wanted::on_table(table, Mode::RowExclusive, IfLocked::Wait));
+        }
+    }
+
+    /// A foreign key has come to refer to this row.
+    pub fn note_reference<'a>(&mut self, table: Id, key: impl Iterator<Item = Cell<'a>>) {
+        let on_table = Wanted::on_table(table, Mode::RowShare, IfLocked::Wait);
+        self.want(on_table);
+        if let Some(target) = self.target(table, key) {
+            self.want(Wanted { target, mode: Mode::AccessShare, ..on_table });
+        }
+    }
+
+    pub fn note_change<'a>(&mut self, table: Id, key: impl Iterator<Item = Cell<'a>>, keeps_keys: bool) {
+        if self.heeds_changes()
+            && let Some(target) = self.target(table, key)
+        {
+            let is_read_back = self.own.returns_rows && self.locking.listing == Listing::All;
+            let mode = match (is_read_back, keeps_keys) {
+                (true, true) => Mode::Exclusive,
+                (true, false) => Mode::AccessExclusive,
+                (false, true) => Mode::RowExclusive,
+                (false, false) => Mode::KeyChange,
+            };
+            self.want(Wanted { table, target, mode, if_locked: IfLocked::Wait });
+        }
+    }
+}
+
+impl Wanted {
+    /// The error of a statement that has waited for it in vain.
+    pub fn refusal(&self) -> SqlError {
+        let message = match (self.if_locked, self.target) {
+            (IfLocked::Wait, _) => "canceling statement due to lock timeout",
+            (_, Target::Table(_)) => "could not obtain lock on relation",
+            _ => "could not obtain lock on row",
+        };
+        SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message)
+    }
+}
