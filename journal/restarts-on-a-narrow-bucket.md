@@ -61,7 +61,7 @@ No answer was wrong. In these runs every database had answered within 24 s of th
 | Seconds | What happens | The limit |
 |---|---|---|
 | 0 to 5 | The nodes are down twice. All that the first lives had read is lost | How soon a process starts |
-| 5 to 18 | 800 databases are opened, with about 22 MB of segments, manifests and pages. The load commits a quarter of its rate or less, so its queue grows to 15 s | Requests: about 900 small reads a second, beside the writes, on 80 connections. The link is half empty after the first 3 s |
+| 5 to 18 | 800 databases are opened, with about 32 MB of segments, manifests and pages. The load commits under half of its rate, so its queue grows to 15 s | Requests: about 1,100 small reads a second, beside the writes, on 80 connections. The link is half empty after the first 3 s |
 | 18 to 84 | The queue drains at a sixth or so above the offered rate | The link, which is full of pages for cold caches |
 
 A transaction that is refused goes to the back of that queue. So one is given up if it is refused while the queue is already long, and the queue is over 15 s when it comes round again. Refusals end once no takeover takes 4 s.
