@@ -172,3 +172,15 @@ fn a_merchants_listeners_take_turns_and_its_neighbours_do_not_wait_for_them() {
         );
     });
 }
+
+#[test]
+#[should_panic(expected = "it is neither heard nor refused")]
+fn known_bug_a_listener_of_the_fleet_misses_a_channel_with_a_dot() {
+    on_one_node(60 * SECOND, async |cluster| {
+        let mut platform = cluster.log_in(0).await.unwrap();
+        if platform.query("LISTEN \"invoice.paid\"").await.is_ok() {
+            assert_eq!(ask(cluster, "SET search_path = shop; NOTIFY \"invoice.paid\"").await, "");
+            assert_ne!(heard(cluster, &mut platform).await, "", "it is neither heard nor refused");
+        }
+    });
+}

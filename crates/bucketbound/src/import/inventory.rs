@@ -44,6 +44,8 @@ pub struct Relation {
     /// Whether the source's log says which row was changed.
     pub has_identity: bool,
     pub is_logged: bool,
+    /// The names of its keys whose checks may be deferred.
+    pub deferrable_keys: Vec<String>,
     /// Without the generated ones.
     pub columns: Vec<Column>,
 }
@@ -105,6 +107,7 @@ pub async fn relations(source: &Connection<'_>, patterns: &[String]) -> Result<V
              'parent', (SELECT min(inhparent::int8) FROM pg_inherits WHERE inhrelid = c.oid),
              'bytes', coalesce(CASE relkind WHEN 'r' THEN pg_table_size(c.oid) END, 0),
              'is_readable', has_table_privilege(c.oid, 'SELECT') IS NOT FALSE,
+             'deferrable_keys', ARRAY(SELECT conname FROM pg_constraint WHERE conrelid = c.oid AND condeferrable AND contype IN ('p', 'u', 'x')),
              'is_logged', relpersistence = 'p',
              'has_identity', relreplident = 'f' OR EXISTS (
                  SELECT FROM pg_index WHERE indrelid = c.oid AND indimmediate AND indkey::int2[] <@ sent

@@ -33,9 +33,17 @@ impl Mover<'_> {
         let is_routine = statement.is_routine();
         // A trigger's arguments and a parameter's default are a function's to use.
         let has_arguments = is_routine || statement.has("execute function");
-        let looks_in_public = is_routine && self.looks_in_public_first(statement);
+        let first_searched = if is_routine { self.searched_first(statement) } else { Vec::new() };
+        let is_public =
+            |at| string(statement, at).is_some_and(|it| it == PUBLIC) && !is_in_search_path(statement, at);
+        let is_given_public = has_arguments && (0..statement.tokens.len()).any(is_public);
+        if let Some(name) = self.namesake_in(statement, PUBLIC).filter(|_| is_given_public && !is_routine) {
+            return Err(format!("its arguments may mean public.{name}, which is in another schema"));
+        }
         rewrite(statement, |at| match string(statement, at) {
-            Some(body) if is_routine && statement.has_at(at - 1, "as") => self.body(&body, looks_in_public),
+            Some(body) if is_routine && statement.has_at(at - 1, "as") => {
+                self.body(&body, &first_searched, is_given_public)
+            }
             Some(entry) if is_routine && entry == self.schema && is_in_search_path(statement, at) => {
                 Ok(Some("'public'".into()))
             }
@@ -61,30 +69,30 @@ impl Mover<'_> {
         // The name may be added to the string, or put in place of a `%I`.
         let is_named =
             |rest: &str, name| rest.is_empty() || rest.starts_with('%') || begins_with_name(rest, name);
-        rests.find_map(|rest| self.namesakes().filter(|name| is_named(rest, name)).min()).cloned()
+        rests.find_map(|rest| self.namesakes(PUBLIC).filter(|name| is_named(rest, name)).min()).cloned()
     }
 
-    /// What both the schema and `public` have.
-    fn namesakes(&self) -> impl Iterator<Item = &String> {
-        self.names.get(self.schema).into_iter().flatten().filter(|name| self.holds(PUBLIC, name))
+    /// What both the schema and another have.
+    fn namesakes(&self, other: &str) -> impl Iterator<Item = &String> {
+        self.names.get(self.schema).into_iter().flatten().filter(move |name| self.holds(other, name))
     }
 
-    /// Whether it sets a search path that has `public` before the schema, or without it.
-    fn looks_in_public_first(&self, routine: &Statement) -> bool {
+    /// The schemas that its search path has before this one, if it sets one.
+    fn searched_first(&self, routine: &Statement) -> Vec<String> {
         let entries = (0..routine.tokens.len()).filter(|&at| is_in_search_path(routine, at));
-        let mut entries = entries.filter_map(|at| string(routine, at));
-        entries.find(|it| it == PUBLIC || it == self.schema).is_some_and(|it| it == PUBLIC)
+        entries.filter_map(|at| string(routine, at)).take_while(|it| it != self.schema).collect()
     }
 
-    /// For a body that may look for any of its names in `public`.
-    fn namesake_in(&self, code: &Statement) -> Option<&String> {
+    /// For code that may look for any of its names in another schema.
+    fn namesake_in(&self, code: &Statement, other: &str) -> Option<&String> {
         let is_at = |name: &str, at: usize| match string(code, at).map(|it| plain(&it)) {
             Some(text) => text.match_indices(&plain(name)).any(|(at, _)| begins_with_name(&text[at..], name)),
             None => {
                 code.name(at).is_some_and(|it| it == name) && code.kind(at.wrapping_sub(1)) != Some(Kind::Dot)
             }
         };
-        self.namesakes().filter(|name| (0..code.tokens.len()).any(|at| is_at(name, at))).min()
+        let own = self.names.get(self.schema).into_iter().flatten();
+        own.filter(|name| self.holds(other, name) && (0..code.tokens.len()).any(|at| is_at(name, at))).min()
     }
 
     fn token(&self, code: &Statement, at: usize) -> Option<String> {
@@ -98,17 +106,34 @@ impl Mover<'_> {
     }
 
     /// The new body in quotes, if it has changed. One in a language that we cannot read is left for the cluster to refuse.
-    fn body(&self, text: &str, looks_in_public: bool) -> Result<Option<String>, String> {
+    fn body(
+        &self,
+        text: &str,
+        first_searched: &[String],
+        is_given_public: bool,
+    ) -> Result<Option<String>, String> {
         let Some(code) = lex(text) else { return Ok(None) };
         let executes = code.has("execute");
         let is_public = |at| match string(&code, at) {
             Some(text) => text.split(',').any(|entry| plain(entry.trim()) == PUBLIC),
             None => code.name(at).is_some_and(|it| it == PUBLIC) && code.qualified(at).is_none(),
         };
-        let may_choose_public =
-            (executes || plain(text).contains("search_path")) && (0..code.tokens.len()).any(is_public);
-        if let Some(name) = self.namesake_in(&code).filter(|_| looks_in_public || may_choose_public) {
-            return Err(format!("in its body, {name} may mean public.{name}, which is in another schema"));
+        let builds_names = executes
+            || plain(text).contains("search_path")
+            || (0..code.tokens.len()).any(|at| code.name(at).is_some_and(|it| TAKE_A_NAME.contains(&&*it)));
+        let may_choose_public = builds_names && (is_given_public || (0..code.tokens.len()).any(is_public));
+        // Its search path passes to the functions that it calls.
+        let is_call = |at| {
+            code.qualified(at).is_some_and(|it| it.0 == self.schema) && code.kind(at + 3) == Some(Kind::Open)
+        };
+        let calls = !first_searched.is_empty()
+            && (0..code.tokens.len()).any(|at| is_call(at) && !code.has_at(at.wrapping_sub(1), "into"));
+        for other in first_searched.iter().map(String::as_str).chain(may_choose_public.then_some(PUBLIC)) {
+            if let Some(name) =
+                self.namesake_in(&code, other).or_else(|| self.namesakes(other).min().filter(|_| calls))
+            {
+                return Err(format!("in it, {name} may mean {other}.{name}, which is in another schema"));
+            }
         }
         let moved = rewrite(&code, |at| {
             if let Some(name) = self.needed_in_public(&code, at, true) {
@@ -240,6 +265,10 @@ mod tests {
             "ALTER TABLE shop.t ALTER n SET DEFAULT nextval(('public.s'::text)::regclass)",
             "CREATE FUNCTION shop.f(a text DEFAULT 'public.s') AS $$ SELECT 1 $$",
             "CREATE FUNCTION shop.f() SET search_path TO 'public' AS $$ SELECT nextval('s') $$",
+            "CREATE FUNCTION shop.f() SET search_path TO 'public' AS $$ SELECT shop.total() $$",
+            "CREATE TRIGGER n BEFORE INSERT ON shop.t FOR EACH ROW EXECUTE FUNCTION shop.f('public', 's')",
+            "CREATE FUNCTION shop.f(a text DEFAULT 'public') AS $$ BEGIN EXECUTE format('TABLE %I.s', a); END $$",
+            "CREATE FUNCTION shop.f() AS $$ SELECT nextval(format('%I.%I', 'public', 's')) $$",
             "CREATE FUNCTION shop.f() SET search_path TO 'public', 'shop' AS $$ SELECT * FROM S $$",
         ]
         .map(String::from)

@@ -215,6 +215,11 @@ impl Fleet {
     /// Tries the file at `next`. False if the file itself fails.
     async fn advance(&self, session: &mut Session<'_>, name: &str, next: usize) -> Result<bool, Error> {
         let file = &self.files[next];
+        // The database may have been replaced since we looked at what it lacks.
+        if let Some(objection) = &file.objection {
+            self.update(name, |it| it.standing.trouble = Some(Trouble::Failed(objection.clone())));
+            return Ok(false);
+        }
         let mut recorded_schema = self.sample.lock().agreed.clone().filter(|_| next + 1 == self.files.len());
         let mut outcome = ledger::apply(session, file, next, recorded_schema.as_deref()).await;
         if let Err(error) = &outcome

@@ -312,7 +312,7 @@ async fn what_the_source_has_accepted_is_applied() -> Result<()> {
     let shop = both.source_client("shop").await?;
     let schema = "CREATE FUNCTION unit() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 100';
         CREATE FUNCTION cents(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 * unit()';
-        CREATE TABLE plans (id int PRIMARY KEY, rank int UNIQUE DEFERRABLE, cents int GENERATED ALWAYS AS (cents(id)) STORED);
+        CREATE TABLE plans (id int PRIMARY KEY, rank int UNIQUE DEFERRABLE INITIALLY DEFERRED, cents int GENERATED ALWAYS AS (cents(id)) STORED);
         CREATE TABLE uses (id int PRIMARY KEY, plan int REFERENCES plans) PARTITION BY RANGE (id);
         CREATE TABLE uses_all PARTITION OF uses DEFAULT PARTITION BY HASH (id);
         CREATE TABLE uses_0 PARTITION OF uses_all FOR VALUES WITH (MODULUS 1, REMAINDER 0);
@@ -321,7 +321,8 @@ async fn what_the_source_has_accepted_is_applied() -> Result<()> {
     let run = both.follow("--databases shop --follow").await;
     for change in [
         "INSERT INTO plans VALUES (1, 1), (2, 2); INSERT INTO uses VALUES (1, 1)",
-        "UPDATE plans SET rank = 3 - rank; TRUNCATE plans CASCADE; INSERT INTO plans VALUES (3, 1)",
+        "UPDATE plans SET rank = 2 WHERE id = 1; TRUNCATE many; UPDATE plans SET rank = 1 WHERE id = 2",
+        "SET CONSTRAINTS ALL IMMEDIATE; UPDATE plans SET rank = 3 - rank; TRUNCATE plans CASCADE; INSERT INTO plans VALUES (3, 1)",
         "INSERT INTO many SELECT generate_series(1, 250001)",
     ] {
         answer(&shop, change).await?;

@@ -47,6 +47,7 @@ async fn nothing_that_needs_another_schema_is_taken_without_it() -> Result<()> {
         "CREATE POLICY p ON parted WITH CHECK (n IN (TABLE #.t))",
         "CREATE TRIGGER r BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION #.g()",
         "CREATE FUNCTION h() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('#.s') $$",
+        "CREATE FUNCTION h() RETURNS int LANGUAGE sql SET search_path = #, @ AS 'TABLE t'",
         "CREATE FUNCTION h(#.e) RETURNS int LANGUAGE sql AS 'SELECT 1'",
     ];
     let case = |(sql, home): (&str, &str)| {

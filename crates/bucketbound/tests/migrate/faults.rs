@@ -196,3 +196,26 @@ async fn a_run_that_is_overtaken_does_not_build_an_index_again() -> Result<()> {
     slow.ended().await.exits(0);
     fleet.sql("INSERT INTO m02.balances VALUES (2, 0)").await.map(drop)
 }
+
+#[tokio::test]
+async fn a_file_that_cannot_be_run_is_not_recorded_in_a_database_that_is_replaced_meanwhile() -> Result<()> {
+    use sha2::{Digest, Sha256};
+    let (fleet, old) = (Fleet::small(2).await?, "-- Revert\nUPDATE balances SET cents = 1");
+    fleet.write("1_first.sql", "SELECT 1");
+    fleet.migrate("").await.exits(0);
+    fleet.write("2_old.sql", old);
+    for name in fleet.names() {
+        let line = format!("2, '2_old.sql', '{}', now()", hex::encode(Sha256::digest(old)));
+        fleet.sql(&format!("INSERT INTO {name}.bucketbound_migrations VALUES ({line})")).await?;
+    }
+    fleet.write("3_next.sql", "SELECT 1");
+    let gate = Gate::before(fleet.cluster.node(0).sql, 0).await?;
+    let run = fleet.spawn(&[gate.address], "--concurrency 1");
+    gate.await_arrivals(1).await?;
+    fleet.sql("DROP DATABASE m02").await?;
+    fleet.create("m02").await?;
+    gate.open();
+    run.ended().await.exits(1).says("2_old.sql: line 1");
+    assert_eq!(fleet.sql("SELECT version FROM m02.bucketbound_migrations").await?, "1");
+    Ok(())
+}

@@ -71,13 +71,10 @@ fn list_table(
 ) -> Result<()> {
     let schema = Some(&*schema).filter(|schema| *schema != PUBLIC);
     let ancestors = Type::Array(&Type::Text).parse_text(&ancestors, &Default::default())?;
-    let own_name = || schema.is_none().then_some(&*table).into_iter();
-    for it in publications {
-        if !it.has(database, own_name().chain(ancestors.array().iter().map(Value::text))) {
-            continue;
-        } else if !Lineage::is_recorded() && !it.has(database, own_name()) {
-            return Err(Lineage::not_yet("naming a partitioned table in a publication of the fleet"));
-        }
+    // Until then, no stream would send a partition.
+    let ancestors = ancestors.array().iter().map(Value::text).filter(|_| Lineage::is_recorded());
+    let names = schema.is_none().then_some(&*table).into_iter().chain(ancestors);
+    for it in publications.iter().filter(|it| it.has(database, names.clone())) {
         let schema = schema_in_feed(ALWAYS_THERE, database, schema);
         listed.push([it.publication.name.clone(), schema, table.clone(), columns.clone()]);
     }

@@ -5,6 +5,7 @@
 use std::{pin::pin, time::Duration};
 
 use bytes::{Buf, BufMut};
+use futures::{FutureExt, future::maybe_done};
 use host::{Instant, give_way};
 use sql::{
     Answer, Column, Command, Privileges,
@@ -277,12 +278,18 @@ impl<B: Backend> Session<'_, B> {
     ) -> Result<std::convert::Infallible, End> {
         let (host, mut waits) = (&self.front.host, false);
         loop {
-            let mut window = pin!(feed.read(stream.encoder.scope(), stream.from.passed_stamp(), waits));
+            let mut read =
+                pin!(maybe_done(feed.read(stream.encoder.scope(), stream.from.passed_stamp(), waits)));
             let mut window = loop {
-                self.attend(stream, link).await?;
+                // If this node is the owner, the read holds requests to the bucket that others wait for. It must not stand still.
                 tokio::select! {
                     biased;
-                    window = &mut window => break window?,
+                    attended = self.attend(stream, link) => attended?,
+                    never = read.as_mut().then(|()| std::future::pending()) => never,
+                }
+                tokio::select! {
+                    biased;
+                    () = read.as_mut() => break read.take_output().expect("it has ended")?,
                     received = link.receive(&self.cancel, || false, || {}) => received.map(drop)?,
                     _ = self.cancel.wait() => {}
                     () = host.sleep_until(stream.looks_at) => {}
@@ -377,7 +384,7 @@ impl<B: Backend> Session<'_, B> {
     }
 
     fn hear_consumer(&mut self, stream: &mut Stream, link: &mut Link<'_>) -> Result<(), End> {
-        futures::FutureExt::now_or_never(link.receive(&self.cancel, || false, || {})).transpose()?;
+        link.receive(&self.cancel, || false, || {}).now_or_never().transpose()?;
         while let Some(frame) = { Frame::first(link.due()) } {
             let (tag, size) = (frame.tag, frame.size());
             // After the position that it has written comes the one that it has flushed.

@@ -275,9 +275,9 @@ impl<B: Backend> Session<'_, B> {
         let Some(call) = slots.next.lock().take() else { return Ok(false) };
         if let SlotCall::Drop(slot) | SlotCall::Advance(slot, _) | SlotCall::Read { slot, .. } = &call {
             self.check_not_ambiguous(slot, &slots.listed)?;
-            if let Some(at) = self.replication.fetched.iter().position(|(it, _)| it.listed.name == *slot) {
-                let earlier = self.replication.fetched.remove(at);
-                self.confirm_fetched(earlier).await;
+            if self.replication.fetched.iter().any(|(it, _)| it.listed.name == *slot) {
+                let what = "using a replication slot again in the statement that has fetched its changes";
+                return Err(SqlError::unsupported(what, "Use a statement for each call."));
             }
         }
         let rows = self.call_slot_function(&call).await?;
@@ -301,22 +301,17 @@ impl<B: Backend> Session<'_, B> {
     pub(super) async fn end_fetches(&mut self, has_answer: bool) {
         for (mut slot, end) in std::mem::take(&mut self.replication.fetched) {
             if has_answer {
-                self.confirm_fetched((slot, end)).await;
-            } else {
-                self.let_go_of_slot(&mut slot).await.ok();
+                slot.listed.confirmed = end;
             }
-        }
-    }
-
-    /// The position may be stored whatever comes of this, so it must not fail the statement.
-    async fn confirm_fetched(&mut self, (mut slot, end): (Slot, Lsn)) {
-        slot.listed.confirmed = end;
-        if let Err(error) = self.let_go_of_slot(&mut slot).await {
-            let message = format!("replication slot \"{}\" may give these changes again", slot.listed.name);
-            self.replies.error(
-                Severity::Warning,
-                &SqlError::new(SqlState::WARNING, message).with_detail(error.message),
-            );
+            // The position may be stored whatever comes of this, so it must not fail the statement.
+            if let Some(error) = self.let_go_of_slot(&mut slot).await.err().filter(|_| has_answer) {
+                let message =
+                    format!("replication slot \"{}\" may give these changes again", slot.listed.name);
+                self.replies.error(
+                    Severity::Warning,
+                    &SqlError::new(SqlState::WARNING, message).with_detail(error.message),
+                );
+            }
         }
     }
 

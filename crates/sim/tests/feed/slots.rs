@@ -78,7 +78,7 @@ fn a_statement_that_fails_after_its_fetch_leaves_the_slot_where_it_was() {
         );
         assert_eq!(shop(&INSERTS.replace("count(*)", "1 / (count(*) - 1)")).await, "22012");
         let twice = format!("SELECT ({INSERTS}) + ({})", INSERTS.replace("NULL, NULL", "NULL, 100"));
-        assert_eq!([shop(&twice).await, shop(INSERTS).await], ["1", "0"]);
+        assert_eq!([shop(&twice).await, shop(INSERTS).await, shop(INSERTS).await], ["0A000", "1", "0"]);
     });
 }
 
@@ -288,5 +288,21 @@ fn a_stream_whose_node_was_replaced_stores_its_position_and_lets_go_of_its_slot(
         drop(consumer);
         cluster.sleep(SECOND).await;
         assert_eq!(shop(INSERTS).await, "0");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it has read neither the row nor an error")]
+fn known_bug_a_transaction_that_cannot_move_reads_behind_the_position_that_it_was_told() {
+    on_one_node(100 * SECOND, async |cluster| {
+        let mut copier = cluster.log_in_to(0, "shop").await.unwrap();
+        copier.query("BEGIN; SELECT count(*) FROM balance").await.unwrap();
+        assert_eq!(ask(cluster, PAY).await, "");
+        let counted = async {
+            copier.query("SELECT pg_current_wal_lsn()").await?;
+            copier.query("SELECT count(*) FROM balance").await
+        };
+        let is_stale = counted.await.is_ok_and(|it| it[0].rows[0].text(0) == Some("1"));
+        assert!(!is_stale, "it has read neither the row nor an error");
     });
 }

@@ -56,7 +56,10 @@ impl Definer<'_> {
                     .try_for_each(|it| self.list_member(&mut publication, it, true).map(drop))?;
             }
             Change::Rename(_) if !publication.is_of_fleet() && !Lineage::is_recorded() => {
-                return Err(Lineage::not_yet("renaming a publication"));
+                return Err(SqlError::unsupported(
+                    "renaming a publication during an upgrade",
+                    "Run bucketbound upgrade --finish first.",
+                ));
             }
             Change::Rename(new) => publication.name = self.free_for_publication(new)?,
             Change::Set(parameters) => {

@@ -54,13 +54,6 @@ impl Lineage {
     pub fn is_recorded() -> bool {
         pages::active_format() >= 13
     }
-
-    pub fn not_yet(what: &str) -> SqlError {
-        SqlError::unsupported(
-            format_args!("{what} during an upgrade"),
-            "Run bucketbound upgrade --finish first.",
-        )
-    }
 }
 
 #[derive(Serialize, Deserialize)]

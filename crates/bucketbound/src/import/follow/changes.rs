@@ -174,10 +174,19 @@ fn truncation<'a>(tenant: &'a Tenant, mut tables: Vec<&'a Relation>) -> Vec<Stat
         tables.push(parent);
     }
     let names = Vec::from_iter(tables.iter().map(|table| full_name(&tenant.name, table))).join(", ");
-    // A table cannot be emptied while checks of its rows are deferred.
-    let statements =
-        ["SET CONSTRAINTS ALL IMMEDIATE;", &format!("TRUNCATE {names};"), "SET CONSTRAINTS ALL DEFERRED;"];
-    statements.map(|sql| Statement::new(sql, false)).into()
+    // A table cannot be emptied while checks of its rows are deferred. Those of others may not pass yet.
+    tables.retain(|table| !table.deferrable_keys.is_empty());
+    let keys = match tables.iter().all(|table| table.new_schema == sql::PUBLIC) {
+        true => {
+            Vec::from_iter(tables.iter().flat_map(|it| &it.deferrable_keys).map(|it| escape_identifier(it)))
+                .join(", ")
+        }
+        // A connection to `postgres` has no name for them.
+        false => "ALL".into(),
+    };
+    let set = |mode| (!keys.is_empty()).then(|| format!("SET CONSTRAINTS {keys} {mode};"));
+    let statements = [set("IMMEDIATE"), Some(format!("TRUNCATE {names};")), set("DEFERRED")];
+    statements.into_iter().flatten().map(|sql| Statement::new(sql, false)).collect()
 }
 
 fn full_name(database: &str, relation: &Relation) -> String {
