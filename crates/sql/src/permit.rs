@@ -55,15 +55,12 @@ pub fn load(
     let query = format!("SELECT catalog FROM {CATALOG} WHERE id = 2");
     let stored: Vec<u8> = connection.prepare(&query)?.query_row((), |row| row.get(0)).map_err(failure)?;
     let last = &mut connection.context().last_rights;
-    if last.as_ref().is_none_or(|(bytes, ..)| *bytes != stored) {
+    if last.as_ref().is_none_or(|(bytes, _)| *bytes != stored) {
         account::spend(stored.len() / 4)?;
-        let (rights, is_sound) = Rights::decode(&stored)?;
-        *last = Some((stored, Arc::new(rights), is_sound));
+        let rights = Rights::decode(&stored)?;
+        *last = Some((stored, Arc::new(rights)));
     }
-    let mut rights = last.as_ref().map(|(_, rights, is_sound)| {
-        let mended = (!is_sound).then(|| rights.mend_owners_of_types(catalog)).flatten();
-        mended.map_or_else(|| rights.clone(), Arc::new)
-    });
+    let mut rights = last.as_ref().map(|(_, rights)| rights.clone());
     if let Some((rights, lenders)) = rights.as_mut().zip(settings.and_then(|it| it.lenders.as_ref())) {
         for actor in lenders.iter() {
             if rights.is_wrong_about(actor) {
@@ -96,6 +93,16 @@ pub fn prepare(connection: &Connection) -> Result<()> {
     Ok(())
 }
 
+/// The same, for a definition or a query of the catalogs. Only those go by the owners of types.
+pub fn prepare_owners(connection: &Connection) -> Result<()> {
+    prepare(connection)?;
+    let mut context = connection.context();
+    if context.rights().is_doubtful {
+        context.rights = Some(Arc::new(context.rights().mend_owners_of_types(&context.catalog)));
+    }
+    Ok(())
+}
+
 /// Does `work` as the owner of an object.
 pub fn as_owner<T>(connection: &Connection, object: Id, work: impl FnOnce() -> Result<T>) -> Result<T> {
     prepare(connection)?;
@@ -119,7 +126,7 @@ impl Demands {
 
 /// Definitions are judged as they are carried out. As in PostgreSQL, what a foreign key does in turn needs no privilege.
 pub fn check(connection: &Connection, demands: &Demands, writes: bool) -> Result<()> {
-    prepare(connection)?;
+    if demands.shows_rights { prepare_owners(connection) } else { prepare(connection) }?;
     let context = connection.context();
     let authority = context.authority();
     demands.needs.iter().filter_map(|need| need.through).try_for_each(|view| context.check_lender(view))?;

@@ -15,6 +15,10 @@ async fn no_role_keeps_what_an_earlier_build_gave_it_by_mistake() -> Result<()> 
     let steps = [
         ("postgres", owners, mended),
         ("clerk", "DROP TYPE state CASCADE", "ERROR 42501"),
+        ("clerk", "DROP TYPE shared.viewed CASCADE", "ERROR 42501"),
+        ("clerk", "DROP TYPE shared.checked CASCADE", "ERROR 42501"),
+        ("clerk", "DROP TYPE shared.nested CASCADE", "ERROR 42501"),
+        ("clerk", "DROP TYPE shared.called CASCADE", "ERROR 42501"),
         ("clerk", "ALTER TYPE shared.held RENAME VALUE 'a' TO 'b'", "ERROR 42501"),
         ("clerk", "ALTER TYPE shared.own ADD VALUE 'b'", ""),
         ("postgres", owners, mended),

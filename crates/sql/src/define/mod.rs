@@ -97,7 +97,7 @@ pub fn carry_out(
     keep: impl FnOnce(&[u8], Catalog) -> Result<Arc<Schema>>,
 ) -> Result<(Answer, Arc<Schema>)> {
     let Work::Define(definition) = &plan.work else { unreachable!("it is planned as a definition") };
-    permit::prepare(runner.connection)?;
+    permit::prepare_owners(runner.connection)?;
     let (connection, mut definer) = (runner.connection, Definer::new(runner, &before.catalog));
     definer.slice = slice;
     let (answer, headway) = match slice.and_then(crate::Statement::slice) {

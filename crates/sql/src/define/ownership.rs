@@ -133,7 +133,7 @@ impl Definer<'_> {
             self.apply_defaults(id, schema, kind);
         }
         self.rights.remember(&self.actor);
-        self.rights.is_mended = false;
+        self.rights.is_doubtful = false;
         self.rights.sweep(&self.catalog);
         self.catalog.has_rights = self.rights != *Rights::NONE;
         if self.rights == *self.runner.connection.context().rights() {

@@ -29,9 +29,9 @@ pub struct Rights {
     pub defaults: BTreeMap<(RoleKey, Option<Id>, Kind), (Id, List)>,
     /// Whom each policy is for, unless it is for everyone.
     pub audiences: BTreeMap<Id, Vec<RoleKey>>,
-    /// It was [mended](Rights::mend_owners_of_types) as it was read, so the next definition must store it.
+    /// As it is stored, the owners of its types [may be wrong](Rights::mend_owners_of_types).
     #[serde(skip)]
-    pub is_mended: bool,
+    pub is_doubtful: bool,
 }
 
 /// Who has what on one object, in the order in which they got it.
@@ -72,7 +72,7 @@ impl Rights {
         lists: BTreeMap::new(),
         defaults: BTreeMap::new(),
         audiences: BTreeMap::new(),
-        is_mended: false,
+        is_doubtful: false,
     };
 
     pub fn role(&self, key: RoleKey) -> &Actor {

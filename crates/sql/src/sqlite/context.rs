@@ -37,8 +37,8 @@ pub struct Context {
     pub actor: crate::Actor,
     /// Once the statement has [needed](crate::permit::prepare) them, if there are any.
     pub rights: Option<Arc<Rights>>,
-    /// Those that were read last, of whichever database, with their stored form and whether that is sound.
-    pub last_rights: Option<(Vec<u8>, Arc<Rights>, bool)>,
+    /// Those that were read last, of whichever database, with their stored form.
+    pub last_rights: Option<(Vec<u8>, Arc<Rights>)>,
     pub databases: Option<Arc<[(String, i32)]>>,
     pub roles: Option<Arc<[crate::ListedRole]>>,
     pub sessions: Option<Arc<crate::Sessions>>,
