@@ -14,6 +14,8 @@ the other SET clauses, with its own counter (`own_paths`) and its own branches i
 It is looked up after `SECURITY DEFINER` has changed the user, for the sake of `"$user"`. The caller's is found again only once the user has changed back, which an independent test of the first fix showed to matter. A missing schema is now accepted, as in PostgreSQL.
 A call of such a function now splits a short string and walks the list of schemas. No other statement does more work.
 
+A function of one query is pasted into its caller's, so what it called in turn ran on the session's path. An independent test of the fix, run by a model, found that. Such a function is now called if it has a path and names other code.
+
 **Functions that are already stored** have lost the place of `pg_temp`, so we had to choose:
 
 | Option | Why not, or why |

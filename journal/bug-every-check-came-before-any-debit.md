@@ -13,7 +13,7 @@ belongs between those calls, but ran during the gathering. One that is a single 
 
 | Part | Does |
 |---|---|
-| `writes_between_rows`, in the binder | Beside a select list that may write, or a BEFORE row trigger, a VOLATILE function that reads a table is always called, and never pasted in |
+| `writes_between_rows`, in the binder | Beside a select list that may write, or a BEFORE row trigger that may, a VOLATILE function that reads a table is always called, and never pasted in |
 | `LateRows::conditions` | For a query of one table that neither groups, sorts nor limits, such conditions are tested row by row with the select list, and SQLite gives only columns. That gives PostgreSQL's answer |
 | `stored/lead.rs` | For every other shape it notes which tables the calls met while each row was gathered. If the work for an earlier row then meets one, and either side wrote, the statement gets 0A000 |
 

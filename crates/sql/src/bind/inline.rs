@@ -5,7 +5,10 @@
 use std::borrow::Cow;
 
 use sqlparser::ast::{self, SelectItem, SetExpr};
-use syntax::walk::{Met, Walk};
+use syntax::{
+    lexer::Kind as Token,
+    walk::{Met, Walk},
+};
 use values::{Coercion, Result, SqlError, SqlState, Type, Value, Volatility, fail};
 
 use super::{
@@ -168,6 +171,22 @@ impl<'a> Binder<'a> {
         self.conform(value, to, Coercion::Assignment)
     }
 
+    /// Whether a body has the name of one of the database's functions, in any schema, or of a view that calls one, or a `word` of interest.
+    pub(super) fn names_code(&self, body: &str, word: impl Fn(&str) -> bool) -> bool {
+        let Ok(tokens) = syntax::lexer::Lexer::new(body).all() else { return true };
+        let functions = || self.catalog.objects().filter(|it| it.as_function().is_some());
+        let is_function = |name: &str| functions().any(|it| it.name == name);
+        let calls =
+            |view: &&catalog::View| view.uses.iter().any(|part| functions().any(|it| it.id == part.relation));
+        let is_view =
+            |name: &str| self.catalog.views.iter().filter(|it| it.name == name).any(|it| calls(&it));
+        let mut names = tokens.iter().filter(|it| matches!(it.kind, Token::Word(_) | Token::QuotedName));
+        names.any(|token| {
+            let name = syntax::cursor::name(body, token);
+            word(&name) || is_function(&name) || is_view(&name)
+        })
+    }
+
     pub(super) fn must_interpret(&self, object: &Defined, function: &Function, arguments: &[Typed]) -> bool {
         // An index cannot call the interpreter.
         let may_be_indexed = function.volatility == 'i'
@@ -177,6 +196,8 @@ impl<'a> Binder<'a> {
         (function.is_interpreted() && !(may_be_indexed && only_query(function).is_some()))
             // Roles share their plans.
             || (function.volatility != 'i' && search_path::has_users_schema(self.catalog, function))
+            // What it calls in turn finds its names only as it runs.
+            || (!may_be_indexed && search_path::has_own_path(function) && self.names_code(&function.query, |_| false))
             || self.calling.contains(&object.id)
             || most_volatile(arguments).is_volatile()
     }

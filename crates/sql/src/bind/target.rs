@@ -130,7 +130,7 @@ impl<'a> Binder<'a> {
     /// A MERGE has no one `event`.
     pub(super) fn target(&mut self, name: &ObjectName, event: Option<Event>) -> Result<Target<'a>> {
         let target = self.find_target(name, event)?;
-        self.writes_between_rows |= self.has_row_editors(target.table);
+        self.writes_between_rows |= self.row_editors_may_write(target.table);
         self.need_schema(target.views().last().map_or(target.table.schema, |view| view.schema));
         Ok(Target { policies: self.for_target(&target, |binder| binder.policies(target.table)), ..target })
     }

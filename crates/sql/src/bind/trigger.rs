@@ -1,6 +1,9 @@
 //! What is planned for a table's triggers.
 
-use catalog::{Catalog, Part, STORED_PATH, Table, trigger::Moment};
+use catalog::{
+    Catalog, Part, STORED_PATH, Table,
+    trigger::{Moment, Trigger},
+};
 use sqlparser::ast::{self, Expr, SelectItem, SetExpr};
 use syntax::{
     plpgsql::Conflict,
@@ -15,17 +18,26 @@ use crate::{
 };
 
 impl Binder<'_> {
-    /// Whether it, or a partition of it, has a BEFORE ROW trigger.
-    pub(super) fn has_row_editors(&self, table: &Table) -> bool {
-        let mut triggers = self.catalog.downwards(table).into_iter().flat_map(|it| &it.triggers);
-        triggers.any(|trigger| trigger.moment == Moment::BEFORE_ROW)
+    /// The BEFORE ROW triggers of a table and of its partitions.
+    fn row_editors<'t>(&'t self, table: &'t Table) -> impl Iterator<Item = &'t Trigger> {
+        let triggers = self.catalog.downwards(table).into_iter().flat_map(|it| &it.triggers);
+        triggers.filter(|trigger| trigger.moment == Moment::BEFORE_ROW)
+    }
+
+    /// Most such triggers only change their own row.
+    pub(super) fn row_editors_may_write(&self, table: &Table) -> bool {
+        let writes =
+            |word: &str| ["insert", "update", "delete", "merge", "truncate", "execute"].contains(&word);
+        let mut functions =
+            self.row_editors(table).filter_map(|it| self.catalog.object(it.function)?.as_function());
+        functions.any(|it| self.names_code(&it.query, writes))
     }
 
     pub(super) fn triggered(&mut self, table: &Table) -> Result<Triggered> {
         let live = || table.live_columns().map(|(at, _)| at);
         Ok(Triggered {
             shape: Shape::of(&table.columns, None),
-            edits_rows: self.has_row_editors(table),
+            edits_rows: self.row_editors(table).next().is_some(),
             is_view: matches!(self.catalog.find_id(table.id), Some(catalog::Relation::View(_))),
             captures: table
                 .triggers

@@ -61,3 +61,11 @@ CREATE FUNCTION twice() RETURNS void LANGUAGE plpgsql SET search_path FROM CURRE
 SET ROLE paths_ann
 SELECT twice()
 SELECT count(*) FROM paths_ann.t
+
+## What a function calls has that function's path (connected to it)
+CREATE SCHEMA other; CREATE TABLE other.t AS SELECT 1 AS n; CREATE TABLE t AS SELECT 2 AS n
+CREATE FUNCTION innermost() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT n FROM t); END'
+CREATE VIEW shown AS SELECT innermost() AS n
+CREATE FUNCTION direct() RETURNS int LANGUAGE sql SET search_path = other AS 'SELECT public.innermost()'
+CREATE FUNCTION viewed() RETURNS SETOF int LANGUAGE sql SET search_path = other AS 'SELECT n FROM public.shown'
+SELECT direct(), innermost(), n FROM viewed() n

@@ -40,6 +40,14 @@ SELECT kept((SELECT 20 / u.n FROM t u WHERE u.id = t.id)) FROM t WHERE is_some(n
 SELECT kept(share) FROM shares WHERE is_some(n)
 SELECT kept(summed(id)) FROM t WHERE is_some(n)
 
+## A trigger that changes only its row leaves lookups alone (connected to it)
+CREATE TABLE t (id int, n int, word text); CREATE TABLE rates AS SELECT 1 AS id, 7 AS rate; INSERT INTO t VALUES (1)
+CREATE FUNCTION rate_of(own int) RETURNS int LANGUAGE sql AS 'SELECT rate FROM rates WHERE id = own'
+CREATE FUNCTION shout() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.word := upper(NEW.word) || (TG_OP = 'UPDATE'); RETURN NEW; END $$
+CREATE TRIGGER shout BEFORE INSERT OR UPDATE ON t FOR EACH ROW EXECUTE FUNCTION shout()
+UPDATE t SET (n, word) = (SELECT rate_of(t.id), 'a') RETURNING *
+INSERT INTO t SELECT 2, sum(rate_of(id)) OVER (ORDER BY id) FROM rates RETURNING *
+
 ## What is chosen once may be changed for each row (connected to it)
 CREATE TABLE bills (id int PRIMARY KEY, is_paid boolean); INSERT INTO bills SELECT n, false FROM generate_series(1, 3) n
 CREATE FUNCTION unpaid() RETURNS SETOF int LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT id FROM bills WHERE NOT is_paid ORDER BY 1; END'
