@@ -15,15 +15,16 @@ const BINDS: &str = "t.relrowsecurity AND NOT (rolsuper OR rolbypassrls)
 /// and the `reader` is the role whose rights count.
 ///
 /// PostgreSQL keeps no record of what a function's body uses. So a body may use whatever its words name, in its own schema, in
-/// `public`, and in any that it mentions. If it has EXECUTE, it may use all that is in those.
-const REACHED: &str = r"WITH RECURSIVE
+/// `public`, and in any that it mentions. If it has EXECUTE, it may use all that is in those, and in any other that is `within_reach`.
+const REACHED: &str = r"
     words AS (
         SELECT DISTINCT p.oid, pronamespace, word
         FROM pg_proc p, regexp_split_to_table(lower(concat(prosrc, ' ', proconfig, ' public')), '\W+') word
         WHERE pronamespace NOT IN ('pg_catalog'::regnamespace, 'information_schema'::regnamespace)),
     places (routine, home) AS (
         SELECT oid, pronamespace FROM words
-        UNION SELECT w.oid, n.oid FROM words w JOIN pg_namespace n ON lower(substring(nspname FROM '\w+')) = word),
+        UNION SELECT w.oid, n.oid FROM words w JOIN pg_namespace n ON lower(substring(nspname FROM '\w+')) = word
+        UNION SELECT w.oid, n.oid FROM words w, within_reach n WHERE word = 'execute'),
     named (class, object, home, word) AS (
         SELECT class, object, home, unnest(ARRAY[lower(substring(name FROM '\w+')), 'execute']) FROM (
             SELECT tableoid, oid, relnamespace, relname FROM pg_class WHERE relkind = 'v' OR relrowsecurity
@@ -57,10 +58,12 @@ pub struct Precaution {
     pub reason: String,
 }
 
-/// Those of the whole database. Revoking does not guard a trigger's function, which fires without `EXECUTE`.
-pub async fn precautions(source: &Connection<'_>) -> Result<Vec<Precaution>> {
+/// Those of the whole database. Unless it `is_whole` in the cluster too, no schema there can reach another.
+/// Revoking does not guard a trigger's function, which fires without `EXECUTE`.
+pub async fn precautions(source: &Connection<'_>, is_whole: bool) -> Result<Vec<Precaution>> {
     let select = format!(
-        "{REACHED} SELECT nspname, sql, reason FROM (
+        "WITH RECURSIVE within_reach AS (SELECT oid FROM pg_namespace WHERE {is_whole} AND {IS_USERS}), {REACHED}
+         SELECT nspname, sql, reason FROM (
              SELECT oid, pronamespace, format('REVOKE ALL ON ROUTINE %s FROM PUBLIC', oid::regprocedure),
                  format('calling %I will take GRANT EXECUTE', proname)
              FROM pg_proc WHERE prosecdef OR NOT has_function_privilege('public', oid, 'EXECUTE')

@@ -152,7 +152,7 @@ async fn whole(import: &Import, holder: &Connection<'_>, snapshot: &Snapshot) ->
     for (statement, follows_rows) in in_order(&dump)? {
         tenant.define(&statement, statement.sql().into(), follows_rows);
     }
-    for precaution in lending::precautions(holder).await? {
+    for precaution in lending::precautions(holder, true).await? {
         tenant.heed(&precaution)?.iter().for_each(|it| tenant.define(it, it.sql().into(), false));
     }
     Ok(tenant)
@@ -203,7 +203,7 @@ async fn schemas(import: &Import, holder: &Connection<'_>, snapshot: &Snapshot) 
             tenants.get_mut(&owner).expect(LISTED).define_moved(&statement, &names, follows_rows);
         }
     }
-    for precaution in lending::precautions(holder).await? {
+    for precaution in lending::precautions(holder, false).await? {
         if let Some(tenant) = tenants.get_mut(&precaution.schema) {
             tenant.heed(&precaution)?.iter().for_each(|it| tenant.define_moved(it, &names, false));
         }

@@ -43,6 +43,8 @@ pub struct Marker {
     pub is_signed: bool,
     /// It goes on to say something, as in `-- Down: drop it again`.
     pub has_title: bool,
+    /// It only begins with such a word, as `-- Undo changes` and `-- Down payments` do.
+    pub is_faint: bool,
 }
 
 impl Marker {
@@ -53,6 +55,7 @@ impl Marker {
             tool: Some(tool),
             is_signed: tool < Tool::NodePgMigrate,
             has_title: false,
+            is_faint: false,
         };
         exact(comment).map(marker).or_else(|| lookalike(comment))
     }
@@ -75,6 +78,10 @@ fn exact(comment: &str) -> Option<(Tool, Half)> {
         ["!downs"] => (Tool::Play, Half::Down),
         ["create", "above", "/", "drop", "below"] => (Tool::Tern, Half::Down),
         ["//@undo"] | ["//", "@undo"] => (Tool::MyBatis, Half::Down),
+        // A sentence that begins so is more likely prose than a marker.
+        ["down", "migration" | "migrations", next, ..] if next.starts_with(char::is_alphabetic) => {
+            return None;
+        }
         [word, next, ..] if next.starts_with("migration") => (Tool::NodePgMigrate, half(word)?),
         ["rollback" | "rollback:"] => (Tool::Bare, Half::Down),
         [word] => (Tool::Bare, half(word.trim_end_matches(':'))?),
@@ -83,30 +90,37 @@ fn exact(comment: &str) -> Option<(Tool, Half)> {
 }
 
 fn lookalike(comment: &str) -> Option<Marker> {
-    let heading = comment.trim_matches(RULES).trim();
+    let heading = &*comment.trim_matches(RULES).trim().replace("roll back", "rollback");
     let words = |text| str::split(text, |it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty());
     let half = |word| UP.contains(&word).then_some(Half::Up).or(DOWN.contains(&word).then_some(Half::Down));
     let is_signed =
         heading.starts_with(['+', '!', '@']) || ["migrate:", "//"].iter().any(|it| heading.starts_with(it));
     if is_signed && let Some(half) = words(heading).take(2).find_map(half) {
-        return Some(Marker { half, tool: None, is_signed, has_title: false });
+        return Some(Marker { half, tool: None, is_signed, has_title: false, is_faint: false });
     }
     let says_only = |text| {
         let mut halves = words(text).filter(|word| !FILLERS.contains(word)).map(half);
         halves.next().flatten().filter(|first| halves.all(|other| other == Some(*first)))
     };
-    // `-- ROLLBACK;` is a statement that has been commented out.
-    let whole = says_only(heading).filter(|_| !heading.ends_with(';'));
+    // That is a statement which has been commented out.
+    if heading == "rollback;" {
+        return None;
+    }
+    let whole = says_only(heading);
     let before_title = || {
         let ends = [":", "(", " - ", " -- ", " \u{2013} ", " \u{2014} "]
             .into_iter()
             .filter_map(|it| heading.find(it));
         says_only(&heading[..ends.min()?])
     };
+    let (clear, first_words) = (whole.or_else(before_title), Vec::from_iter(words(heading).take(2)));
+    let faint = first_words.first().copied().and_then(half).filter(|it| *it == Half::Down);
+    let is_faint = clear.is_none() && !matches!(first_words[..], ["down", "migration" | "migrations"]);
     Some(Marker {
-        half: whole.or_else(before_title)?,
+        half: clear.or(faint)?,
         tool: None,
         is_signed: false,
         has_title: whole.is_none(),
+        is_faint,
     })
 }

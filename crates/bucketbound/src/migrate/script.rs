@@ -107,9 +107,13 @@ impl Script {
 /// Whether something that is no marker of the file's form can safely be taken for an ordinary comment.
 fn is_prose(marker: Marker, at: &Directive, half: Option<Half>, has_run: bool, later: &[Directive]) -> bool {
     let is_followed_by_up = || later.iter().any(|it| it.marker.is_some_and(|it| it.half == Half::Up));
+    let is_ended_later =
+        || later.iter().any(|it| it.marker.is_some_and(|it| it.half == Half::Down && it.tool.is_some()));
     match marker.half {
         _ if marker.half == half.unwrap_or(Half::Up) => true,
         _ if marker.is_signed => false,
+        // After an Up with no marker to end it, this is the likeliest place for the undoing to begin.
+        _ if marker.is_faint && (half.is_none() || is_ended_later()) => true,
         Half::Up => true,
         // If an undoing did begin within a statement, the file has a syntax error.
         Half::Down => at.interrupts || marker.has_title && !has_run && !is_followed_by_up(),
@@ -244,7 +248,10 @@ mod tests {
         "SELECT $body$\n-- migrate:down\n$body$;",
         "SELECT 1 +\n-- Downgrade\n2;",
     ];
-    const IN_DOUBT: [&str; 13] = [
+    const IN_DOUBT: [&str; 16] = [
+        "-- down;",
+        "-- Roll back",
+        "-- down migrations are not supported here",
         "-- Downgrade",
         "-- Revert",
         "-- Down: drop it",
@@ -332,6 +339,11 @@ mod tests {
     #[test]
     fn what_is_in_doubt_is_refused_by_its_line() {
         for (text, expected) in [
+            ("-- Up\nSELECT 1;\n-- DOWN 0001\nDROP TABLE t;", "line 3: -- DOWN 0001: it seems to divide"),
+            (
+                "-- +goose Up\nSELECT 1;\n-- Undo changes\nDROP TABLE t;",
+                "line 3: -- Undo changes: it seems to",
+            ),
             ("SELECT 1;\n-- DOWN\nDROP TABLE t;", "line 2: -- DOWN: it seems to divide"),
             (
                 "-- Up: add\nSELECT 1;\n-- Down: drop it\nDROP TABLE t;",

@@ -95,3 +95,16 @@ async fn no_materialized_view_comes_to_show_hidden_rows() -> Result<()> {
     }
     both.judge(&cases).await
 }
+
+#[tokio::test]
+async fn a_function_that_is_given_a_tables_name_may_read_any() -> Result<()> {
+    let both = Move::start().await?;
+    both.there("CREATE ROLE weak").await?;
+    both.there("CREATE DATABASE shop").await?;
+    let schema = "CREATE SCHEMA books CREATE TABLE t (n int); ALTER TABLE books.t ENABLE ROW LEVEL SECURITY;
+        CREATE FUNCTION rows_of(name text) RETURNS SETOF int LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY EXECUTE 'TABLE ' || name; END $$;
+        CREATE MATERIALIZED VIEW report AS SELECT rows_of('books.t'); ALTER TABLE report OWNER TO weak";
+    answer(&both.source_client("shop").await?, schema).await?;
+    both.import("--databases shop --check").await.exits(1).says("row security hides rows of t from report");
+    Ok(())
+}
