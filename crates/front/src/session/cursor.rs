@@ -374,19 +374,28 @@ impl<B: Backend> Session<'_, B> {
         Ok(self.portals.cursor(name).expect("it is being fetched from"))
     }
 
-    /// The queries of the cursors that will outlast this transaction, and have rows that it has not made yet.
-    pub(super) fn unfinished_held_queries(&self) -> Vec<u64> {
-        let held =
-            self.portals.cursors.iter().filter(|it| it.declaration.outlasts_transaction && !it.is_committed);
-        held.filter_map(|it| it.windows.last())
-            .filter(|(it, _)| it.has_more)
-            .map(|(it, _)| it.query)
-            .collect()
+    /// The cursors that will outlast this transaction.
+    fn newly_held(&self) -> impl Iterator<Item = &Cursor> {
+        self.portals.cursors.iter().filter(|it| it.declaration.outlasts_transaction && !it.is_committed)
+    }
+
+    /// Whether a statement that went with the commit could change what one of them should give.
+    pub(super) fn holds_unsettled_cursor(&self) -> bool {
+        !self.unfinished_held_queries().is_empty() || self.newly_held().any(|it| it.at_hand.reads_afresh)
+    }
+
+    /// The queries of those that have rows yet to be made.
+    fn unfinished_held_queries(&self) -> Vec<u64> {
+        let last_windows = self.newly_held().filter_map(|it| it.windows.last());
+        last_windows.filter(|(it, _)| it.has_more).map(|(it, _)| it.query).collect()
     }
 
     /// A transaction that writes commits at a later moment than it has read, if its answers are the same there. Those must
     /// include the rows that its client will fetch afterwards. The last window's hash stands for them all.
     pub(super) async fn finish_held_queries(&mut self) -> Result<()> {
+        // After the commit a refusal would come too late: the transaction may have deleted those rows.
+        let unread = self.newly_held().filter(|it| it.position < it.at_hand.count as i64);
+        unread.filter_map(|it| it.overtaken.clone()).try_for_each(Err)?;
         for query in self.unfinished_held_queries() {
             self.window(query, Window::LAST, None, |_| true).await?;
         }

@@ -407,7 +407,7 @@ impl<B: Backend> Session<'_, B> {
         if ending == Ending::Rollback
             || self.pending.is_under_savepoint()
             || self.has_block_of_code()
-            || !self.unfinished_held_queries().is_empty()
+            || self.holds_unsettled_cursor()
         {
             self.run_pending_in_passing().await?;
         }

@@ -243,3 +243,21 @@ async fn a_query_that_asks_about_its_session_still_knows_its_database() {
         assert_eq!(ask(client, query).await, expected, "{query}");
     }
 }
+
+#[tokio::test]
+async fn a_held_cursor_that_cannot_give_its_rows_is_refused_before_they_are_deleted() {
+    let (server, _platform) = shop().await;
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    let set_up = "INSERT INTO t VALUES (1), (2);
+        CREATE FUNCTION render(a int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN a + (SELECT count(*) FROM t); END'";
+    merchant.batch_execute(set_up).await.unwrap();
+    let declare = "BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT render(a) FROM t";
+    for (query, expected) in [
+        (&*format!("{declare}; DELETE FROM t; COMMIT"), "0A000"),
+        ("TABLE t", "1,2"),
+        (&*format!("{declare}; FETCH 2 c; DELETE FROM t; COMMIT"), "3,4"),
+        ("TABLE t", ""),
+    ] {
+        assert_eq!(ask(&merchant, query).await, expected, "{query}");
+    }
+}
