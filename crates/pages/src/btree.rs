@@ -157,4 +157,13 @@ mod tests {
             assert_eq!(page[100] == 0, is_cleared, "kind {kind} in {size} GiB");
         }
     }
+
+    #[test]
+    #[should_panic(expected = "the gap stays")]
+    fn known_bug_an_interior_page_of_a_large_files_index_keeps_its_gap() {
+        let mut page = [1; PAGE_SIZE];
+        page[..7].copy_from_slice(&[INDEX_INTERIOR, 0, 0, 0, 1, 8, 0]);
+        clear_gap(2, &mut page, 100 << 18);
+        assert!(page[100] == 0, "the gap stays");
+    }
 }

@@ -190,8 +190,11 @@ fn a_lost_batch_is_named_if_the_next_had_seen_it_stored() {
 async fn spread_over_two_nodes(cluster: &Cluster) -> ([String; 2], [String; 2], Trap) {
     cluster.join(1).await;
     cluster.sleep(5 * SECOND).await;
-    let names = Vec::from_iter((0..10).map(|number| format!("other{number}")));
-    for name in &names {
+    // Once in 500 tries, the first ten all hash to one node.
+    let mut names = Vec::<String>::new();
+    let has_one = |names: &[String], node| names.iter().any(|name| cluster.owner_of(name) == Some(node));
+    while names.len() < 10 || (names.len() < 30 && !(has_one(&names, 0) && has_one(&names, 1))) {
+        let name = names.push_mut(format!("other{}", names.len()));
         assert_eq!(ask(cluster, &format!("CREATE DATABASE {name} TEMPLATE mill")).await, "");
     }
     cluster.sleep(10 * SECOND).await;
@@ -1403,5 +1406,20 @@ fn a_closed_database_is_dropped_for_good_beside_a_damaged_neighbour() {
         cluster.sleep(60 * SECOND).await;
         restart(cluster).await;
         assert_eq!([balance(cluster, "shop").await, balance(cluster, &farm).await], ["55", "1"]);
+    });
+}
+
+/// No entry is only the drop, so recovery finds no place to begin without the old snapshot.
+#[test]
+#[should_panic(expected = "it needs its predecessor")]
+fn known_bug_a_database_that_is_replaced_in_one_transaction_needs_the_old_manifest() {
+    on_one_node(20 * SECOND, async |cluster| {
+        cluster.sleep(60 * SECOND).await;
+        cluster.bucket.lose(&cluster.bucket.keys("/shop/image/")[0]);
+        let replace =
+            "DROP DATABASE shop; CREATE DATABASE shop; CREATE TABLE shop.balance AS SELECT 55 AS cents";
+        assert_eq!(ask(cluster, replace).await, "");
+        restart(cluster).await;
+        assert!(ask(cluster, BALANCE).await == "55", "it needs its predecessor");
     });
 }

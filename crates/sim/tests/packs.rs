@@ -302,3 +302,19 @@ fn a_copy_outlives_the_packs_that_held_all_of_its_template() {
         assert_eq!(ask(cluster, "SELECT cents FROM branch.balance").await, "102");
     });
 }
+
+/// Without the table, only that neighbour's manifest could say which part of a pack it needs.
+#[test]
+#[should_panic(expected = "the packs stay")]
+fn known_bug_a_pack_with_a_damaged_table_stays_beside_a_damaged_manifest() {
+    with_packs(async |cluster, names| {
+        run(cluster, &format!("DROP DATABASE {}", names[0])).await;
+        cluster.sleep(20 * SECOND).await;
+        damage_tables(cluster);
+        cluster.bucket.keys("/shop/image/").iter().for_each(|key| cluster.bucket.plant(key));
+        restart(cluster).await;
+        run(cluster, FORGET).await;
+        cluster.sleep(200 * SECOND).await;
+        assert!(cluster.bucket.keys("/pack/").is_empty(), "the packs stay");
+    });
+}
