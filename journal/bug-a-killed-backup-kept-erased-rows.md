@@ -9,6 +9,9 @@ Kind: bug. Area: history. Status: fixed.
 **Fix.** Before the record that lets nodes serve, a node lists the staged manifests and the page objects, and deletes those that no committed record accounts for.
 A node's own uploads look the same, so it deletes only if that record is still missing after its listing.
 
+An independent test of that fix, run by a model, found that a later run could commit in the killed one's epoch, and so hide its pages above the new manifest's floor.
+Installing a manifest now deletes all of its epoch that it does not need: `what_a_killed_backup_has_left_goes_when_the_next_commits`.
+
 **Cost.** 512 listings, and one more for each thousand page objects, when nodes first start on a backup. A run that is still alive by then can upload more, and that stays.
 
 **Tests.** `what_a_killed_backup_has_left_goes_when_its_target_is_served`, the mistake `uncommitted-backup-stays`, and `models/leftovers.py`.

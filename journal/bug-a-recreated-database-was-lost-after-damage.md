@@ -16,12 +16,13 @@ We could have let the stand-in go on with the old counts. But recovery knows a s
 A restart before the next snapshot gave XX001. And once the old manifest had left the cache, there could be no next snapshot. Now:
 
 - DROP DATABASE reads no page. It used to read the catalog, and so failed for an open database whose catalog could not be read.
-- If a shard cannot be rebuilt, and its logs hold a drop that has committed, a stand-in takes the place of all before that drop.
 - A snapshot that needs no page of the one before is published though that one's manifest cannot be read.
 - An expiry that fails asks for the horizon to pass the shard's last change. An idle cluster used to leave it where the damage was.
 
-A DROP and a CREATE in one transaction leave no entry that is only a drop. Until the next snapshot, such a database still needs its predecessor's manifest.
+Until the next snapshot, [the new database still needs the old one's manifest](bug-what-damage-and-size-still-keep.md). We first cured that too: if a shard could not be rebuilt and its logs held a drop,
+a stand-in took the place of all before the drop. An independent test of that fix, run by a model, showed that it was worse than the bug. One missing object made a node give up a dropped database's past
+unasked and for good, with no key named, and the fleet's feed gave half a payment. So it was taken out, and `storm_of_lives` now waits for that snapshot.
 
 **Cost.** The group pauses for a handover, about a quarter of a second, at the first such drop in an epoch.
 
-**Tests.** `a_damaged_database_that_its_owner_had_closed_is_dropped_for_good`, `a_new_database_needs_no_snapshot_of_the_one_that_had_its_name`, `an_open_database_whose_manifest_is_lost_can_be_dropped_and_made_again`, the mistakes `stand-in-in-a-used-epoch` and `drop-needs-its-past`, and `models/records.py`.
+**Tests.** `a_damaged_database_that_its_owner_had_closed_is_dropped_for_good`, `a_dropped_databases_lost_manifest_is_named_and_restoring_it_brings_back_its_past`, `an_open_database_whose_manifest_is_lost_can_be_dropped_and_made_again`, the mistake `stand-in-in-a-used-epoch`, and `models/records.py`.

@@ -191,6 +191,8 @@ impl PageStore {
     pub async fn install(self: &Arc<Self>, prefix: &str, epoch: u64, body: Bytes) -> Result<(), PageError> {
         let key = imported_as(epoch).key(prefix);
         let mut manifest = Manifest::decode(&key, &body)?;
+        // Its epoch has no later snapshot, so whatever else is there was left by a run that never committed.
+        manifest.era.floor = u64::MAX;
         let contents = Contents::take(&mut manifest);
         let shelf = self.shelf(prefix, Default::default());
         let newest = Snapshot::new(&shelf, &manifest, (body.len() as u32, None), Generation::next());

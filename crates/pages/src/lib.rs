@@ -78,7 +78,7 @@ pub use page::{PAGE_FOOTPRINT, PAGE_SIZE};
 pub use past::{Past, Replay};
 pub use pin::{Pin, Pinned, pin_of_receipt};
 pub use rows::{Rows, in_transaction, without_rows};
-pub use staging::{Staging, is_drop, is_staged};
+pub use staging::{Staging, is_staged};
 pub use standby::Standby;
 pub use store::{CacheConfig, CacheStats, PageStore};
 pub use trail::Miss;

@@ -313,11 +313,6 @@ pub fn is_staged(logged: &[u8]) -> bool {
     pointer_in(logged).is_some()
 }
 
-/// Whether a logged delta drops the database. No such delta is large enough to be staged.
-pub fn is_drop(logged: &[u8]) -> bool {
-    Delta::parse(&logged[rows::length(logged)..]).is_some_and(|delta| delta.pages_after == 0)
-}
-
 fn pointer_in(logged: &[u8]) -> Option<&[u8]> {
     fork::split(&logged[rows::length(logged)..]).1.strip_prefix(&MARK)
 }

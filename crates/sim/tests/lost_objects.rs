@@ -1247,18 +1247,21 @@ fn a_damaged_database_that_its_owner_had_closed_is_dropped_for_good() {
     }
 }
 
-/// Its owner had read the manifest before it was lost, so the drop is an ordinary one.
+/// The drop is an ordinary one, so nobody has chosen to give up the database's past.
 #[test]
-fn a_new_database_needs_no_snapshot_of_the_one_that_had_its_name() {
+fn a_dropped_databases_lost_manifest_is_named_and_restoring_it_brings_back_its_past() {
     on_one_node(20 * SECOND, async |cluster| {
         cluster.sleep(60 * SECOND).await;
-        cluster.bucket.lose(&cluster.bucket.keys("/shop/image/")[0]);
+        withdraw(cluster).await;
+        let past = format!("SET bucketbound.as_of = '{}'; {BALANCE}", ask(cluster, "SELECT now()").await);
         drop_and_make_again(cluster).await;
-        for _ in 0..3 {
-            restart(cluster).await;
-            assert_eq!(ask(cluster, BALANCE).await, "55");
-            cluster.sleep(15 * SECOND).await;
-        }
+        let (whole, newest) = (cluster.bucket.content(), cluster.bucket.keys("/shop/image/").remove(0));
+        restart_without(cluster, &newest).await;
+        assert!(ask(cluster, &past).await.contains(&newest));
+        cluster.sleep(120 * SECOND).await;
+        put_back(cluster, &newest, &whole);
+        restart(cluster).await;
+        assert_eq!([ask(cluster, &past).await, ask(cluster, BALANCE).await], ["70", "55"]);
     });
 }
 
@@ -1409,17 +1412,41 @@ fn a_closed_database_is_dropped_for_good_beside_a_damaged_neighbour() {
     });
 }
 
-/// No entry is only the drop, so recovery finds no place to begin without the old snapshot.
+/// Its owner had read the manifest before it was lost, so the new database's entries follow that snapshot.
 #[test]
 #[should_panic(expected = "it needs its predecessor")]
-fn known_bug_a_database_that_is_replaced_in_one_transaction_needs_the_old_manifest() {
+fn known_bug_a_new_database_needs_the_old_ones_manifest_until_its_first_snapshot() {
     on_one_node(20 * SECOND, async |cluster| {
         cluster.sleep(60 * SECOND).await;
         cluster.bucket.lose(&cluster.bucket.keys("/shop/image/")[0]);
-        let replace =
-            "DROP DATABASE shop; CREATE DATABASE shop; CREATE TABLE shop.balance AS SELECT 55 AS cents";
-        assert_eq!(ask(cluster, replace).await, "");
+        drop_and_make_again(cluster).await;
         restart(cluster).await;
         assert!(ask(cluster, BALANCE).await == "55", "it needs its predecessor");
+    });
+}
+
+/// The next run commits the drop in the epoch that the killed one had used.
+#[test]
+fn what_a_killed_backup_has_left_goes_when_the_next_commits() {
+    without_snapshots(async |cluster| {
+        let target = a_target_with_one_backup(cluster).await;
+        for name in ["one", "two", "three"] {
+            let notes = format!(
+                "CREATE TABLE shop.{name} AS SELECT md5(random()::text) FROM generate_series(1, 5000)"
+            );
+            assert_eq!(ask(cluster, &notes).await, "");
+        }
+        cluster.sleep(700 * SECOND).await;
+        let commit = cluster.traps.stall(Point::before(Verb::Create, "cluster/backup/"));
+        assert!(matches!(back_up(cluster, &target, 20 * SECOND).await, Ok(false)));
+        let content = target.content();
+        drop(commit);
+        cluster.sleep(SECOND).await;
+        target.restore(&content);
+        assert!(target.keys("/pages/").len() > 1);
+
+        assert_eq!(ask(cluster, "DROP DATABASE shop").await, "");
+        assert!(matches!(back_up(cluster, &target, 300 * SECOND).await, Ok(true)));
+        assert_eq!(target.keys("/pages/"), [""; 0]);
     });
 }

@@ -50,13 +50,6 @@ impl Snapshots for Snapshotted<'_> {
         sql::condemned().delta_from(&Image::empty())
     }
 
-    fn drop_of_stand_in(&self, logged: &[u8]) -> Option<Bytes> {
-        pages::is_drop(logged).then(|| {
-            let stand_in = sql::condemned();
-            stand_in.truncated().delta_from(&stand_in)
-        })
-    }
-
     async fn unstage(&self, shard: &ShardId, logged: Bytes) -> Result<Bytes, Damage> {
         match pages::is_staged(&logged) {
             true => Box::pin(self.0.unstage(&keys::shard(shard), logged)).await.map_err(trouble),

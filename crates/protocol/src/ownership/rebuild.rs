@@ -6,9 +6,6 @@
 //! A shard that lacks an object is not served, but it can still be dropped. Its owner [begins again](Rebuild::abandon) from
 //! a stand-in, at version 0 of its own epoch, and logs nothing but the drop. The earlier epochs cease to count when that
 //! commits, and not before. So that epoch must have no snapshot of the shard yet.
-//!
-//! Nor does a database depend on the one that had its name before. If that one was dropped while it was open, and then
-//! proves unreadable, a stand-in takes its place up to the drop.
 
 use std::sync::Arc;
 
@@ -52,9 +49,6 @@ pub trait Snapshots: Sync {
 
     /// The delta that turns the empty shard into the stand-in for one that is to be dropped.
     fn stand_in(&self) -> Bytes;
-
-    /// If this entry's delta drops a database, the one that drops the stand-in.
-    fn drop_of_stand_in(&self, logged: &[u8]) -> Option<Bytes>;
 
     /// Turns the delta in a log entry into the full change. The entry of a large change holds only the
     /// names of the objects in which it was staged.
@@ -214,40 +208,24 @@ impl<S: Snapshots, P: RecoveryPeers> Rebuild<'_, S, P> {
         Ok(Rebuilt { snapshot, changes: self.unstage(chain).await?, version })
     }
 
-    /// The same for a shard that was dropped, [abandoned](Self::abandon) or not, and has had no snapshot since.
+    /// The same for a shard that was [abandoned](Self::abandon) and dropped, and has had no snapshot since.
     async fn replay_since_drop(&self, record: &Record) -> Option<Rebuilt<S::State>> {
-        let (mut record, mut entries) = (record.clone(), Vec::new());
-        for (epoch, holder) in record.logs.clone().into_iter().rev() {
+        let mut entries = Vec::new();
+        for &(epoch, holder) in record.logs.iter().rev().take_while(|(epoch, _)| *epoch > Epoch(0)) {
             let log = self.recovery.recover(holder, self.peers).await.ok()?;
-            record.heed(self.shard, &log);
-            record.snapshot.is_none_or(|id| id.epoch <= epoch).then_some(())?;
+            let relied_on = log.holding(self.shard).and_then(|(holding, _)| holding.snapshot);
+            relied_on.max(record.snapshot).is_none_or(|id| id.epoch < epoch).then_some(())?;
 
-            entries.splice(..0, self.entries(&log, epoch, record.covered).await.ok()?);
-            // The log has only some of those that a snapshot covers.
-            entries.retain(|entry| entry.version > record.covered);
-            if let Some((chain, version)) = self.chain_from_drop(epoch, &entries) {
+            entries.splice(..0, self.entries(&log, epoch, Version::default()).await.ok()?);
+            let start = Version { epoch, counter: 0 };
+            if entries.iter().any(|entry| entry.base == start) {
+                let (chain, version) = replay(start, entries.into_iter()).ok()?;
                 let mut rebuilt = Rebuilt { version, ..self.stand_in().await? };
                 rebuilt.changes.extend(self.unstage(chain).await.ok()?);
                 return Some(rebuilt);
             }
         }
         None
-    }
-
-    /// What leads from the stand-in to the last of `entries`, if a drop among them has committed.
-    fn chain_from_drop(&self, epoch: Epoch, entries: &[Entry]) -> Option<(Vec<Entry>, Version)> {
-        let start = Version { epoch, counter: 0 };
-        if epoch > Epoch(0) && entries.iter().any(|entry| entry.base == start) {
-            return replay(start, entries.iter().cloned()).ok();
-        }
-        entries.iter().rev().find_map(|dropping| {
-            let delta = self.snapshots.drop_of_stand_in(&dropping.delta)?;
-            // What had settled by then is on the true chain, so that shows whether the drop is too.
-            let (mut chain, version) = replay(dropping.settled, entries.iter().cloned()).ok()?;
-            chain.drain(..chain.iter().position(|entry| entry.version == dropping.version)?);
-            chain[0].delta = delta;
-            Some((chain, version))
-        })
     }
 
     /// It has always been there, or a reader of the past would be told that there was no such shard.
