@@ -10,12 +10,14 @@ Kind: bug. Area: ownership. Status: fixed.
 
 | The group moves because | The deadline |
 |---|---|
-| Nodes have joined, or this one is strained | 2 s, or eight round trips on a slow bucket. It is not tried again for 10 s |
+| Nodes have joined, or this one is strained | 2 s, or eight round trips on a slow bucket. It is not tried again for 10 s, and each later try has twice as long, up to 10 s |
 | This node is leaving | 10 s, since the alternative is a takeover that ends the load |
 | Its log is on a slow server | 70 s. The group is out already |
+
+**What the first fix got wrong.** Every try had the same 2 s. An independent test, run by a model, slowed the manifests to 2.5 s, and each group that was due to move then stopped for 2 s in every 12, and never moved.
 
 **Cost.** A group that is being loaded over a narrow link stays where it is until there is a gap in the load.
 
 **What is left.** If an upload begins between the check and the stop, the group pauses until the deadline. At a node that is leaving, that can be 10 s, three times over.
 
-**Test.** The story `a_handover_does_not_wait_for_a_neighbours_upload`, which failed in 17 seeds of 30.
+**Test.** The story `a_handover_does_not_wait_for_a_neighbours_upload`, which failed in 17 seeds of 30, and `a_group_moves_though_its_manifests_are_slow`, which failed in all 30.

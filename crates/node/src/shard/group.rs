@@ -45,6 +45,8 @@ pub struct GroupState {
     pub is_leaving: bool,
     /// A handover took too long and was called off, so the next must not follow at once.
     pub stays_until: Instant,
+    /// How often that has happened. Each time, the next may take twice as long.
+    pub late_handovers: u32,
     /// The next lease has been made from the directory. A later revision of ours would outnumber that lease's.
     pub has_passed_on: bool,
 }
@@ -103,6 +105,7 @@ impl Group {
                 packs_expire,
                 is_leaving: false,
                 stays_until: now,
+                late_handovers: 0,
                 has_passed_on: false,
             }),
         }

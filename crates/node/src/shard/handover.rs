@@ -107,8 +107,12 @@ impl Handovers {
             all(shards.iter().map(|shard| self.stop_serving(shard))).await?;
             all(shards.iter().map(|shard| self.empty_log(shard, reason))).await
         };
-        let emptied = self.host.timeout(self.longest_pause(reason), emptied).await.unwrap_or_else(|| {
-            group.state.lock().stays_until = self.host.now() + LATELY;
+        // Or a group whose snapshots are all slow would be stopped again and again, and never move.
+        let (usual, late) = (self.longest_pause(reason), group.state.lock().late_handovers);
+        let pause = usual.saturating_mul(2u32.saturating_pow(late)).min(ANSWER_DEADLINE).max(usual);
+        let emptied = self.host.timeout(pause, emptied).await.unwrap_or_else(|| {
+            let mut state = group.state.lock();
+            (state.stays_until, state.late_handovers) = (self.host.now() + LATELY, late.saturating_add(1));
             Err(Cause::BucketSlow.into())
         });
         emptied.inspect_err(|_| {

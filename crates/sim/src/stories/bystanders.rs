@@ -118,3 +118,17 @@ pub async fn a_handover_does_not_wait_for_a_neighbours_upload(cluster: &Cluster)
     cluster.bucket.link.resize(Capacity::default());
     played
 }
+
+/// Each snapshot takes longer than a handover may at first stop its group.
+pub async fn a_group_moves_though_its_manifests_are_slow(cluster: &Cluster) -> Step {
+    cluster.sleep(secs(3)).await;
+    let [home, other, _] = cluster.cast()?;
+    let id = cluster.status(home).and_then(|it| NodeId::parse(&it.id)).ok_or(Halt::Astray)?;
+    cluster.shut_down(home).await;
+    cluster.commit(other).await?;
+    let manifests = Requests { about: "/history/", reads: Some(false), ..Requests::default() };
+    let _slow = cluster.bucket.impairments.add(manifests, Effect::Delay(millis(2500)));
+    cluster.start_as(home, id);
+    let has_moved = async || cluster.serves(other, 0).await && cluster.owner(0) == Some(home);
+    expect_within(cluster, secs(90), "the group's return", has_moved).await
+}
