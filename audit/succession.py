@@ -32,15 +32,15 @@ SLOW = "SELECT count(*) FROM generate_series(1, 300000)"
 
 
 def handover(name, number, draws, roles):
-    """The administrator's queries. A grant may come before its database, and a role's name may be used again too."""
+    """The administrator's queries. A role may come before its database, and its name may be used again too."""
     mark, role = f"merchant_{number}", draws.choice([f"tenant_of_{name}", f"tenant_{number}"])
     drop = draws.choice([f"DROP DATABASE IF EXISTS {name}", f"DROP SCHEMA IF EXISTS {name} CASCADE"])
-    admit = f"DROP ROLE IF EXISTS {role}; CREATE USER {role} PASSWORD '{mark}'; GRANT ALL ON DATABASE {name} TO {role}"
+    admit = f"DROP ROLE IF EXISTS {role}; CREATE USER {role} PASSWORD '{mark}'"
     create = f"""CREATE DATABASE {name}; CREATE SEQUENCE {name}.ids START {number * BAND};
         CREATE TABLE {name}.books (id bigint PRIMARY KEY DEFAULT nextval('{name}.ids'), writer text, {mark} integer);
         CREATE TABLE {name}.{mark} (x integer); INSERT INTO {name}.books (writer) VALUES ('{mark}')"""
     roles[number] = role
-    queries = [drop, *draws.sample([admit, create], 2)]
+    queries = [drop, *draws.sample([admit, create], 2), f"GRANT ALL ON DATABASE {name} TO {role}"]
     return draws.choice([queries, ["; ".join(queries)]])
 
 

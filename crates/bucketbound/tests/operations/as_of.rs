@@ -152,11 +152,11 @@ async fn rights_are_those_of_the_present_and_for_one_database() -> Result<()> {
     insist(&mut administrator, "REVOKE ALL ON DATABASE m1 FROM m1; GRANT ALL ON DATABASE m1 TO m2").await?;
     assert_eq!([past_of_m1("m1").await?, past_of_m1("m2").await?], ["42501", "old"]);
 
-    // The name is promised to another merchant, and then given to it.
+    // The name cannot be promised to another merchant, but it can be given to it.
+    let grant = "GRANT ALL ON DATABASE m1 TO m2";
     insist(&mut administrator, "DROP DATABASE m1").await?;
-    insist(&mut administrator, "GRANT ALL ON DATABASE m1 TO m2").await?;
-    assert_eq!(past_of_m1("m2").await?, "3D000");
-    insist(&mut administrator, "CREATE DATABASE m1; CREATE TABLE m1.t (a text)").await?;
+    assert_eq!([ask(&mut administrator, grant).await, past_of_m1("m2").await?], ["3D000", "42501"]);
+    insist(&mut administrator, &format!("CREATE DATABASE m1; CREATE TABLE m1.t (a text); {grant}")).await?;
     assert_eq!([past_of_m1("m2").await?, past_of_m1("postgres").await?], ["42501", "old"]);
     Ok(())
 }
