@@ -184,3 +184,25 @@ fn known_bug_a_listener_of_the_fleet_misses_a_channel_with_a_dot() {
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "a shutdown ended a listener of another node")]
+fn known_bug_a_shutdown_ends_the_listeners_of_an_idle_database() {
+    one_node::on_the_first_of(2, 60 * SECOND, async |cluster| {
+        cluster.join(1).await;
+        cluster.sleep(5 * SECOND).await;
+        for name in (0..20).map(|n| format!("m{n}")) {
+            assert_eq!(ask(cluster, &format!("CREATE DATABASE {name}")).await, "");
+            if cluster.owner_of(&name) == Some(1) {
+                let mut worker = listener(cluster, "postgres", &name, "outbox").await;
+                cluster.sleep(20 * SECOND).await;
+                cluster.shut_down(1).await;
+                cluster.sleep(5 * SECOND).await;
+                assert_eq!(ask(cluster, &format!("SET search_path = {name}; NOTIFY outbox")).await, "");
+                let told = heard(cluster, &mut worker).await;
+                assert_ne!(told, "closed", "a shutdown ended a listener of another node");
+                return;
+            }
+        }
+    });
+}

@@ -17,20 +17,6 @@ fn lines(count: usize) -> String {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "SELECT DISTINCT load FROM t")]
-async fn known_bug_a_stable_default_sees_the_earlier_rows_of_a_large_copy() {
-    differs(&format!(
-        "CREATE TABLE t (id int, note text, load int); CREATE INDEX ON t (load)\n\
-         CREATE FUNCTION this_load() RETURNS int LANGUAGE sql STABLE AS 'SELECT coalesce(max(load) + 1, 1) FROM t'\n\
-         ALTER TABLE t ALTER load SET DEFAULT this_load()\n\
-         COPY t (id, note) FROM STDIN \\data {}\n\
-         SELECT DISTINCT load FROM t ORDER BY 1",
-        lines(2500)
-    ))
-    .await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "COPY watched")]
 async fn known_bug_an_after_trigger_limits_the_size_of_a_lone_copy() {
     let lines = lines(80_000);
@@ -64,4 +50,15 @@ async fn known_bug_a_deferred_trigger_misses_a_later_setting() {
 #[should_panic(expected = "INSERT INTO local")]
 async fn known_bug_a_table_with_a_keyword_for_its_name_takes_no_insert() {
     differs("CREATE TABLE local (n int)\nINSERT INTO local VALUES (1)").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "ALTER TABLE ONLY")]
+async fn known_bug_a_definition_on_partitions_passes_that_postgres_refuses() {
+    differs(
+        "CREATE TABLE t (n int, twice int GENERATED ALWAYS AS (2 * n) STORED) PARTITION BY LIST (n)\n\
+         CREATE TABLE rest PARTITION OF t DEFAULT\n\
+         ALTER TABLE ONLY t ALTER twice DROP EXPRESSION",
+    )
+    .await;
 }

@@ -205,3 +205,32 @@ fn rows_are_captured_only_while_the_fleet_has_a_slot() {
         assert!(!is_logged("141421356237").await);
     });
 }
+
+/// The rows that the fleet's slot gives, or its error, after a publication of all merchants and then `changes`.
+async fn fed_to_the_fleet(cluster: &Cluster, changes: &[&str]) -> String {
+    for sql in
+        ["CREATE PUBLICATION feed FOR ALL TABLES WITH (databases = 'm*')", CREATE].iter().chain(changes)
+    {
+        assert!(["", "slot"].contains(&&*ask(cluster, sql).await), "{sql}");
+    }
+    ask_as(cluster, "postgres", "postgres", INSERTS).await
+}
+
+#[test]
+#[should_panic(expected = "the copy's rows are missed in silence")]
+fn known_bug_the_fleets_feed_says_nothing_of_a_copy() {
+    on_one_node(100 * SECOND, async |cluster| {
+        let fed = fed_to_the_fleet(cluster, &["CREATE DATABASE m2 TEMPLATE mill"]).await;
+        assert_ne!(fed, "0", "the copy's rows are missed in silence");
+    });
+}
+
+#[test]
+#[should_panic(expected = "a published commit was taken back")]
+fn known_bug_altering_the_fleets_publication_takes_back_earlier_commits() {
+    on_one_node(100 * SECOND, async |cluster| {
+        let changes =
+            ["INSERT INTO mill.balance VALUES (1)", "ALTER PUBLICATION feed SET (publish = 'delete')"];
+        assert_ne!(fed_to_the_fleet(cluster, &changes).await, "0", "a published commit was taken back");
+    });
+}

@@ -1,6 +1,7 @@
 //! Locks where they meet stored code, errors, deferred work and the second run at COMMIT.
 
 use futures::join;
+use lab::client::{Connection, Login};
 use sim::Cluster;
 
 use super::{Client, LOCK, SECOND, ask, on_three_nodes};
@@ -312,5 +313,30 @@ fn known_bug_locks_through_a_partition_and_its_parent_do_not_meet_without_a_key(
             "55P03",
             "the row has two holders"
         );
+    });
+}
+
+#[test]
+#[should_panic(expected = "its lock excludes nobody")]
+fn known_bug_a_reader_is_told_that_it_has_locked_a_row() {
+    on_three_nodes(async |cluster| {
+        let (mut writer, _) = two_after(cluster, "").await;
+        assert_eq!(ask(cluster, "CREATE USER clerk; GRANT SELECT ON DATABASE shop TO clerk").await, "");
+        cluster.sleep(5 * SECOND).await;
+        let login = Login { user: "clerk".into(), database: "shop".into(), ..Login::default() };
+        let mut reader = Client(Connection::open(cluster.connect(0).unwrap(), &login).await.unwrap());
+        let told = [reader.say(LOCK).await, writer.say("SELECT cents FROM balance FOR UPDATE NOWAIT").await];
+        assert_ne!(told, ["100", "100"], "its lock excludes nobody");
+    });
+}
+
+#[test]
+#[should_panic(expected = "its lock excludes nobody")]
+fn known_bug_a_definition_passes_lock_table() {
+    on_three_nodes(async |cluster| {
+        let (mut holder, mut other) = two_after(cluster, "").await;
+        assert_eq!(holder.say("BEGIN; LOCK balance").await, "");
+        let told = other.say("SET lock_timeout = '1s'; ALTER TABLE balance ADD note text").await;
+        assert_ne!(told, "", "its lock excludes nobody");
     });
 }
