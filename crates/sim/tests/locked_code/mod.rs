@@ -103,6 +103,24 @@ fn workers_keep_what_they_were_told_when_jobs_come_and_go() {
 }
 
 #[test]
+fn a_move_to_a_newer_snapshot_hands_out_no_job_without_its_lock() {
+    for next in [NEXT_JOB, "SELECT id FROM jobs WHERE pg_try_advisory_xact_lock(id) LIMIT 1"] {
+        on_three_nodes(async |cluster| {
+            let body = format!("INSERT INTO noise VALUES (0); INSERT INTO noise {next}");
+            let (mut first, mut second) =
+                two_after(cluster, &format!("{JOBS}; {}", function("claim()", "void", &body))).await;
+            first.say("BEGIN").await;
+            assert_eq!(first.say("SELECT claim()").await, "");
+            assert_eq!(second.say("INSERT INTO jobs VALUES (1); UPDATE balance SET cents = 1").await, "");
+            first.say("SELECT cents FROM balance FOR UPDATE").await;
+            let jobs =
+                [first.say("SELECT max(n) FROM noise").await, second.say(&format!("BEGIN; {next}")).await];
+            assert_ne!(jobs, ["1", "1"], "{next}");
+        });
+    }
+}
+
+#[test]
 fn a_job_that_has_failed_can_be_recorded() {
     for claim in [NEXT_JOB, "SELECT 1 WHERE pg_try_advisory_xact_lock(1)"] {
         on_three_nodes(async |cluster| {
@@ -338,5 +356,51 @@ fn known_bug_a_definition_passes_lock_table() {
         assert_eq!(holder.say("BEGIN; LOCK balance").await, "");
         let told = other.say("SET lock_timeout = '1s'; ALTER TABLE balance ADD note text").await;
         assert_ne!(told, "", "its lock excludes nobody");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the worker has lost its commit")]
+fn known_bug_a_worker_whose_loop_ran_out_of_jobs_conflicts_with_a_new_one() {
+    on_three_nodes(async |cluster| {
+        let body = format!(
+            "LOOP DELETE FROM jobs WHERE id = ({NEXT_JOB}) RETURNING id INTO job; EXIT WHEN job IS NULL; RETURN NEXT; END LOOP"
+        );
+        let claim = function("claim()", "TABLE (job int)", &body);
+        let (mut worker, mut producer) =
+            two_after(cluster, &format!("{JOBS}; INSERT INTO jobs VALUES (1); {claim}")).await;
+        assert_eq!(worker.say("BEGIN; SELECT * FROM claim()").await, "1");
+        assert_eq!(producer.say("INSERT INTO jobs VALUES (2)").await, "");
+        assert_eq!(worker.say("COMMIT").await, "", "the worker has lost its commit");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the payer has lost its commit")]
+fn known_bug_a_handler_gives_up_a_lock_whose_row_is_checked_at_commit() {
+    on_three_nodes(async |cluster| {
+        let body = "IF (SELECT cents FROM balance FOR UPDATE) < 300 THEN RAISE 'too little'; END IF; RETURN 'paid'; \
+            EXCEPTION WHEN raise_exception THEN INSERT INTO noise VALUES (1); RETURN 'declined'";
+        let (mut payer, mut depositor) = two_after(cluster, &function("pay()", "text", body)).await;
+        assert_eq!(payer.say("BEGIN; SELECT pay()").await, "declined");
+        let told =
+            behind(cluster, (&mut depositor, "UPDATE balance SET cents = 500"), (&mut payer, "COMMIT")).await;
+        assert_eq!(told, ["", ""], "the payer has lost its commit");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the parent was not locked")]
+fn known_bug_a_deferred_key_that_is_checked_early_locks_nothing() {
+    on_three_nodes(async |cluster| {
+        let set_up = format!(
+            "{JOBS}; INSERT INTO jobs VALUES (1); CREATE TABLE logs (job int REFERENCES jobs INITIALLY DEFERRED)"
+        );
+        let (mut first, mut second) = two_after(cluster, &set_up).await;
+        for sql in ["BEGIN", "INSERT INTO logs VALUES (1)", "SET CONSTRAINTS ALL IMMEDIATE"] {
+            assert_eq!(first.say(sql).await, "");
+        }
+        let told = behind(cluster, (&mut second, "DELETE FROM jobs"), (&mut first, "COMMIT")).await;
+        assert_eq!(told, ["23503", ""], "the parent was not locked");
     });
 }

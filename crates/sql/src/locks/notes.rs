@@ -83,7 +83,9 @@ impl Notes {
     /// Gives the error that takes the place of the statement's own outcome, if there is one.
     pub fn end_statement(&mut self, changes: u64) -> Result<()> {
         self.end_query(Query::default())?;
-        if changes == self.own.changes_before {
+        if self.hands_out_unlocked_row() {
+            fail!(RETRY, "the rows that SKIP LOCKED would take have changed");
+        } else if changes == self.own.changes_before {
             if self.own.has_probed {
                 self.remark(Some(Wanted::remark_on_query(EVERY_QUERY)));
             }
@@ -91,6 +93,13 @@ impl Notes {
             fail!(RETRY, "the rows that SKIP LOCKED would take have changed");
         }
         Ok(())
+    }
+
+    /// A replay takes no locks. So while its transaction stays open, it may not take a row that the first run did not.
+    fn hands_out_unlocked_row(&self) -> bool {
+        let OfStatement { replay: Some(replay), wanted, .. } = &self.own else { return false };
+        matches!(self.locking.listing, Listing::Explicit | Listing::All)
+            && wanted.iter().any(|it| it.if_locked == IfLocked::Skip && !replay.has(it.target))
     }
 
     /// Hands over all that the statement has noted.
