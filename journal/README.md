@@ -42,6 +42,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [Splitting the node into parts](splitting-the-node.md) | current |
 | committing | [An answer waits for two things, and shards keep no lists of waiters](tickets.md) | current |
 | committing | [A lock that outlives its version runs again](waves-of-aborts.md) | current |
+| committing | [What a replay lets SKIP LOCKED skip](what-a-replay-may-skip.md) | current |
 | committing | [Deciding a chain of payments at once](chains-of-verdicts.md) | replaced |
 | committing | [A verdict that its coordinator has in hand is not forced](forcing-storms.md) | replaced |
 | committing | [Transactions that fight over a row take turns, and the owner remembers the fight](turns.md) | replaced |
@@ -190,22 +191,41 @@ Entries keep the words of their day. The code has since taken the ones that data
 
 | Area | Entry | Status |
 |---|---|---|
+| committing | [A lock can be granted on a snapshot from before its last holder](bug-a-lock-is-granted-on-an-old-snapshot.md) | open |
 | committing | [Four coincidences let one lost object halve a payment](bug-a-lost-object-still-halved-a-payment.md) | open |
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
+| committing | [Stricter locks refuse four kinds of transaction](bug-stricter-locks-refuse-four-transactions.md) | open |
 | ownership | [A damaged batch or segment of a dead node kept all its databases out](bug-a-damaged-batch-stopped-every-database.md) | open |
 | ownership | [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md) | open |
+| ownership | [A clean shutdown ends the listeners of an idle database](bug-a-shutdown-ends-an-idle-databases-listeners.md) | open |
+| failover | [Healthy nodes are replaced, and storms only count it](bug-healthy-nodes-are-replaced.md) | open |
+| failover | [One slow link stops payments](bug-one-slow-link-stops-payments.md) | open |
 | failover | [Waits that miss their bars on a busy host](bug-waits-on-a-busy-host.md) | open |
 | failover | [Restarts on a narrow bucket, and on one partition](restarts-on-a-narrow-bucket.md) | open |
 | bucket | [Copies of uploads keep one server of the bucket overloaded](bug-copies-of-uploads-keep-a-server-overloaded.md) | open |
 | storage | [A COPY of scattered keys outgrows its node](bug-a-spilling-copy-kept-unchanged-pages.md) | open |
 | storage | [A tiny node outgrows its memory](bug-a-tiny-node-outgrows-its-memory.md) | open |
+| storage | [Four cases that the fixes for damage and erasure left](bug-what-damage-and-size-still-keep.md) | open |
+| history | [A transaction that cannot move reads behind the position that it was told](bug-a-transaction-that-cannot-move-reads-behind-its-position.md) | open |
+| history | [The clock stops while the bucket refuses every LIST](bug-the-clock-stops-while-listings-fail.md) | open |
+| history | [The feed misses partitions, and a renamed backlog, from before an upgrade is finished](bug-the-feed-misses-partitions-during-an-upgrade.md) | open |
 | history | [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md) | open |
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
+| sql | [A deferred trigger misses a later SET](bug-a-deferred-trigger-misses-a-later-setting.md) | open |
 | sql | [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md) | open |
+| sql | [A row trigger limits the size of a lone COPY](bug-a-row-trigger-limits-a-lone-copy.md) | open |
+| sql | [A table called `values` or `local` takes no INSERT](bug-keywords-are-misread-as-names-of-tables.md) | open |
+| sql | [Without a primary key, locks through a partition and its parent do not meet](bug-locks-through-a-partition-miss-its-parents.md) | open |
+| sql | [Small differences that give no error](bug-small-differences-that-give-no-error.md) | open |
+| sql | [Two locks are accepted and exclude nobody](bug-two-locks-exclude-nobody.md) | open |
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
+| sessions | [A listener of the fleet misses channels that have a dot](bug-a-listener-of-the-fleet-misses-dotted-channels.md) | open |
+| sessions | [RETURNING locks nothing before an advisory lock in a first query](bug-returning-in-a-first-query-locks-nothing.md) | open |
+| sessions | [The fleet's feed is silent about a copy, a drop and a narrowed publication](bug-the-fleets-feed-is-silent-about-three-things.md) | open |
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
 | security | [The audit log lost lines if a node died, or nobody read it](bug-the-audit-log-lost-lines.md) | open |
+| operations | [Small faults of the tools and connectors](bug-small-faults-of-the-tools-and-connectors.md) | open |
 
 ## Fixed bugs
 
@@ -213,25 +233,34 @@ Entries keep the words of their day. The code has since taken the ones that data
 |---|---|---|
 | committing | [A voter that had lost the bucket stalled bystanders twice](bug-a-cut-off-voter-was-waited-for-twice.md) | fixed |
 | committing | [Clients that waited for a damaged decision heard only "run it again"](bug-a-damaged-decision-is-not-named.md) | fixed |
+| committing | [A job that failed could never be recorded](bug-a-failed-job-could-not-be-recorded.md) | fixed |
+| committing | [A live transaction lost its locks after ten minutes](bug-a-lock-lapsed-after-ten-minutes.md) | fixed |
 | committing | [Losing one of a log's last batches, or a term's last decision, halved a payment with no error](bug-a-lost-last-object-halved-a-payment.md) | fixed |
+| committing | [A move to a newer snapshot handed out a job without its lock](bug-a-move-handed-out-a-job-without-its-lock.md) | fixed |
 | committing | [A payment backed off just as a stall of the bucket ended](bug-a-payment-backed-off-after-a-stall.md) | fixed |
 | committing | [A log's recovery kept a commit without saying that its decision was stored](bug-a-recovered-log-did-not-speak-of-its-decisions.md) | fixed |
+| committing | [A replay skipped rows that nobody had locked](bug-a-replay-skipped-free-rows.md) | fixed |
 | committing | [A sealed term stopped large payments for good](bug-a-sealed-term-stops-payments.md) | fixed |
 | committing | [A sealer acted on the only copy of a decision](bug-a-sealer-acted-on-one-copy.md) | fixed |
 | committing | [A stall of 0.7 s refused payments that were sent whole](bug-a-short-stall-refused-payments.md) | fixed |
 | committing | [When a paused node came back, its busiest database's backlog stalled bystanders for over a second](bug-a-stand-in-coordinated-a-busy-database.md) | fixed |
 | committing | [An answer matched no group, and its node panicked](bug-answer-matched-no-group.md) | fixed |
+| committing | [clock_timestamp() conflicted with itself](bug-clock-timestamp-conflicted-with-itself.md) | fixed |
 | committing | [First locks jammed the busiest databases](bug-first-locks-jammed-the-busiest-databases.md) | fixed |
 | committing | [Losing the only copy of a decision undid a payment, or halved it](bug-one-copy-of-a-decision-was-not-enough.md) | fixed |
 | committing | [Payments missed every deadline beside a node that was a little slow](bug-payments-miss-their-deadline-beside-a-slow-node.md) | fixed |
+| committing | [Slow payments locked each other out](bug-slow-payments-locked-each-other-out.md) | fixed |
 | committing | [Under overload, a slow payment was refused long after it was sent](bug-slow-payments-were-refused-late.md) | fixed |
+| committing | [Some commits changed rows that others had locked](bug-some-commits-passed-row-locks.md) | fixed |
 | committing | [A transaction with the last serial never expired](bug-the-last-serial-never-expired.md) | fixed |
 | ownership | [A drain paused databases for over 2 s](bug-a-drain-paused-databases-for-too-long.md) | fixed |
 | ownership | [A gateway waits for a database's last owner](bug-a-gateway-waits-for-the-last-owner.md) | fixed |
 | ownership | [A node that failed amid a handover stalled bystanders for up to 3.4 s](bug-a-handover-added-to-a-stall.md) | fixed |
 | ownership | [A database was stopped for a move while the link was full](bug-a-handover-waited-for-a-full-link.md) | fixed |
+| ownership | [A handover stopped a group for as long as one member's upload took](bug-a-handover-waited-for-an-upload.md) | fixed |
 | ownership | [Losing the newest lease or retention record brought back the one before](bug-a-lost-lease-or-retention-record-went-unmissed.md) | fixed |
 | ownership | [A purge published a snapshot after the one that a handover's lease named](bug-a-purge-outran-a-handover.md) | fixed |
+| ownership | [A database was lost because a damaged one had had its name](bug-a-recreated-database-was-lost-after-damage.md) | fixed |
 | ownership | [After a restart of every node, one node's takeovers starved](bug-a-restart-starved-one-node.md) | fixed |
 | ownership | [A database whose last owner's log was unreadable could not be dropped](bug-an-unreadable-log-could-not-be-fenced.md) | fixed |
 | failover | [A heartbeat that lands late prolongs a dead node's lease](bug-a-late-heartbeat-prolongs-a-dead-nodes-lease.md) | fixed |
@@ -255,8 +284,11 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [One overloaded server of the bucket cost healthy nodes their leases](bug-overloaded-bucket-costs-leases.md) | fixed |
 | failover | [A node that ran for a moment now and then kept its databases](bug-stuttering-node-keeps-its-databases.md) | fixed |
 | failover | [The busiest database's owner is replaced for being busy](bug-the-busiest-databases-owner-is-replaced-for-being-busy.md) | fixed |
+| failover | [The cluster's clock stopped with its heartbeats](bug-the-clock-stopped-with-the-heartbeats.md) | fixed |
+| failover | [Work waited for a node that had none, and for a listing that it did not need](bug-work-waited-for-a-node-that-had-none.md) | fixed |
 | bucket | [A failed renewal of credentials failed requests](bug-a-failed-renewal-of-credentials-failed-requests.md) | fixed |
 | bucket | [On a narrow link, a load outran its segments and snapshots](bug-a-load-outran-its-segments-and-snapshots.md) | fixed |
+| bucket | [A lost listing was waited for as if it were slow](bug-a-lost-listing-was-waited-for.md) | fixed |
 | bucket | [A lost upload was not repeated for 19 s, though the link had become wide again](bug-a-lost-upload-waited-on-a-wide-link.md) | fixed |
 | bucket | [An old sounding of the link holds back a lost upload](bug-an-old-sounding-holds-back-a-lost-upload.md) | fixed |
 | bucket | [A bucket without order was accepted, and a wrong setting was called unreachable](bug-an-unsound-bucket-was-accepted.md) | fixed |
@@ -271,6 +303,8 @@ Entries keep the words of their day. The code has since taken the ones that data
 | bucket | [A key that we had not written could kill every node](bug-stray-keys-stop-nodes.md) | fixed |
 | bucket | [Uploads carried no digest](bug-uploads-carried-no-digest.md) | fixed |
 | storage | [A bulk load outgrew a small node](bug-a-bulk-load-outgrew-a-small-node.md) | fixed |
+| storage | [A cancelled copy made its template lose every commit](bug-a-cancelled-copy-lost-its-template.md) | fixed |
+| storage | [A copy lost the manifest that it had pinned](bug-a-copy-lost-its-packed-manifest.md) | fixed |
 | storage | [One damaged database stopped every writer on its node, and could not be dropped](bug-a-damaged-database-stops-the-others.md) | fixed |
 | storage | [One lost object silently undid commits, though another showed the loss](bug-a-lost-object-gives-old-rows.md) | fixed |
 | storage | [Cold transactions together held any amount of pages](bug-cold-transactions-hold-too-much.md) | fixed |
@@ -282,10 +316,22 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [One wrong bit in an object's format went unnoticed](bug-the-format-was-outside-the-checksum.md) | fixed |
 | history | [A backup that had lost an object was served wrongly, or spoiled by the next](bug-a-backup-missed-its-own-losses.md) | fixed |
 | history | [A backup replaced its last good copy of a damaged database with an empty stand-in](bug-a-backup-took-a-stand-in-for-a-database.md) | fixed |
+| history | [A damaged database kept its neighbours' erased rows in a dead node's log](bug-a-damaged-neighbour-kept-erased-rows.md) | fixed |
 | history | [A pack whose table was damaged was never deleted](bug-a-damaged-pack-was-never-deleted.md) | fixed |
 | history | [A drop that could never commit gave up a damaged database, and its objects went at once](bug-a-failed-drop-gives-up-a-damaged-database.md) | fixed |
+| history | [What a killed backup had staged could never be erased](bug-a-killed-backup-kept-erased-rows.md) | fixed |
+| history | [A longer retention brought back moments that had been refused](bug-a-longer-retention-brought-back-erased-rows.md) | fixed |
 | history | [Dropping a damaged template destroyed its sound copies](bug-a-lost-manifest-unpins-its-pages.md) | fixed |
+| history | [A lost slot served a consumer that was ahead of it](bug-a-lost-slot-served-again.md) | fixed |
+| history | [A polled slot passed changes that nobody got](bug-a-polled-slot-passed-changes-that-nobody-got.md) | fixed |
+| history | [A quiet merchant's slot was lost under a consumer that had every change](bug-a-quiet-merchants-slot-was-lost.md) | fixed |
+| history | [A renamed publication's subscriber skipped changes](bug-a-renamed-publication-skipped-changes.md) | fixed |
+| history | [A stream never stored its position again once its node had been replaced](bug-a-stream-never-stored-its-position-again.md) | fixed |
+| history | [A stream's read stood still while it waited for something else](bug-a-streams-read-stood-still.md) | fixed |
 | history | [An erased merchant's rows stayed in the bucket, and in exports](bug-an-erased-merchant-stays.md) | fixed |
+| history | [Debezium missed the commits between its snapshot and its stream](bug-debezium-missed-commits-after-its-snapshot.md) | fixed |
+| history | [Debezium published 0 for NULL after DROP NOT NULL](bug-debezium-turned-null-into-zero.md) | fixed |
+| history | [Dropping a merchant's slot dropped the fleet's](bug-dropping-a-merchants-slot-dropped-the-fleets.md) | fixed |
 | history | [Erased bytes stayed behind a long value, or came back with a late PUT](bug-erased-bytes-came-back.md) | fixed |
 | history | [Expiry deleted pages that an acknowledged copy had pinned](bug-expiry-deletes-pinned-pages.md) | fixed |
 | history | [Four lost objects stopped every backup](bug-four-lost-objects-stop-every-backup.md) | fixed |
@@ -294,19 +340,29 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [After every node had restarted, a moment from now() could hold a later write](bug-now-holds-a-write-after-a-restart.md) | fixed |
 | history | [`SELECT now()` named a moment that lacked acknowledged commits](bug-now-lacked-acknowledged-commits.md) | fixed |
 | history | [`SELECT now()` overlooked a node that had just joined](bug-now-overlooked-a-new-node.md) | fixed |
+| history | [Pages that were staged for a name that never committed stayed for ever](bug-pages-of-a-name-that-never-committed-stayed.md) | fixed |
 | history | [A sequence's past changed when its database changed owner](bug-past-of-a-sequence-changes.md) | fixed |
+| history | [A large transaction's rows had positions before the last one's end](bug-positions-of-two-transactions-overlapped.md) | fixed |
+| history | [The fleet's feed left out tables that its publication named](bug-the-fleets-feed-left-out-published-tables.md) | fixed |
 | history | [`verify` passed a copy whose past could not be read](bug-verify-overlooked-a-copys-origin.md) | fixed |
 | sql | [A catalog query for one merchant quietly read another's, and found nothing](bug-a-catalog-filter-read-the-wrong-merchant.md) | fixed |
 | sql | [A change of type ran USING twice, and checked constraints half way](bug-a-change-of-type-ran-using-twice.md) | fixed |
 | sql | [A key that was computed from constants lost its index](bug-a-computed-key-lost-its-index.md) | fixed |
 | sql | [A pooled connection went on reading the merchant that a catalog query had named](bug-a-connection-stuck-to-a-catalog.md) | fixed |
+| sql | [A large COPY saw its own rows](bug-a-copy-in-pieces-saw-its-own-rows.md) | fixed |
+| sql | [A cursor that took advisory locks ended early](bug-a-cursor-with-advisory-locks-ended-early.md) | fixed |
 | sql | [A deferrable arbiter failed rows that never got to it](bug-a-deferrable-arbiter-failed-too-early.md) | fixed |
+| sql | [A deferred foreign key locked its parent early](bug-a-deferred-key-locked-its-parent-early.md) | fixed |
 | sql | [From `postgres`, asyncpg's lookup of an array's type was refused](bug-a-drivers-lookup-of-types-was-refused.md) | fixed |
 | sql | [A constant that fails did not stop a write, if it was in a subquery](bug-a-failing-constant-did-not-stop-a-write.md) | fixed |
 | sql | [A subquery gave a row although its HAVING was false](bug-a-false-having-gave-a-row.md) | fixed |
+| sql | [An aggregate with FILTER left out rows of a frame that began after its row](bug-a-filtered-window-left-out-rows.md) | fixed |
 | sql | [A function in SQL read its times in UTC](bug-a-function-read-times-in-utc.md) | fixed |
+| sql | [A function with `SET search_path` used the wrong table](bug-a-functions-path-found-the-wrong-table.md) | fixed |
 | sql | [A pattern's group was filled where PostgreSQL leaves it out, or from another round](bug-a-group-was-filled-that-postgres-leaves-out.md) | fixed |
 | sql | [A join dropped a sorted subquery's order](bug-a-join-dropped-a-subquerys-order.md) | fixed |
+| sql | [An ordinary join killed its node](bug-a-join-killed-its-node.md) | fixed |
+| sql | [A foreign key to a partitioned table blamed sound rows](bug-a-key-to-a-partitioned-table-blamed-sound-rows.md) | fixed |
 | sql | [An index or a generated column could hold an enum's label as text](bug-a-label-passed-for-immutable-text.md) | fixed |
 | sql | [An enum's new label could be used before it was committed](bug-a-label-was-used-before-its-commit.md) | fixed |
 | sql | [A large number in a catalog query led it to the last statement's merchant](bug-a-large-number-was-taken-for-an-oid.md) | fixed |
@@ -318,6 +374,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A table that was made from the catalogs listed itself](bug-a-new-table-listed-itself.md) | fixed |
 | sql | [A partitioned table's primary key held NULLs](bug-a-parents-primary-key-held-nulls.md) | fixed |
 | sql | [A column with a schema was read from an alias, so a DELETE of one row deleted all](bug-a-qualified-column-meant-an-alias.md) | fixed |
+| sql | [A read of the past was told that it had an advisory lock](bug-a-read-of-the-past-was-given-an-advisory-lock.md) | fixed |
 | sql | [A search path of `shop--eu` paid `shop`](bug-a-search-path-led-to-another-merchant.md) | fixed |
 | sql | [A sequence that was read as a table missed what others had drawn](bug-a-sequence-was-read-as-of-the-snapshot.md) | fixed |
 | sql | [A `setval` could take effect after its 40001](bug-a-setval-landed-after-its-refusal.md) | fixed |
@@ -326,15 +383,20 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A stored definition changed its meaning, by the search path or after a rename](bug-a-stored-definition-changed-its-meaning.md) | fixed |
 | sql | [A syntax error that only the binder found came after a commit](bug-a-syntax-error-of-the-binder-followed-a-commit.md) | fixed |
 | sql | [A session's temporary schema was taken for a database](bug-a-temporary-schema-was-taken-for-a-database.md) | fixed |
+| sql | [A trigger's WHEN was read by each writer's settings](bug-a-triggers-condition-changed-its-meaning.md) | fixed |
 | sql | [A view with `LIMIT ALL` could not be shown](bug-a-view-with-limit-all-could-not-be-shown.md) | fixed |
 | sql | [An index could depend on the time zone](bug-an-index-depended-on-the-time-zone.md) | fixed |
 | sql | [An oid was looked up in another merchant's catalog](bug-an-oid-was-read-in-another-merchant.md) | fixed |
 | sql | [An orphan that a replica had stored was updated unchecked](bug-an-unchecked-orphan-was-updated.md) | fixed |
+| sql | [An unknown setting was refused, and `ORDER BY ctid` chose another row](bug-an-unknown-setting-and-the-order-of-ctid.md) | fixed |
 | sql | [A collation ordered a cell that it could not read](bug-an-unreadable-cell-was-put-in-order.md) | fixed |
 | sql | [A statement's own cascade deleted the row that it had written, and orphans committed](bug-cascade-deleted-a-row-of-its-own-statement.md) | fixed |
+| sql | [Stored code failed before it had its lock](bug-code-failed-before-it-had-its-lock.md) | fixed |
+| sql | [COMMIT did its deferred work out of order](bug-commit-did-its-deferred-work-out-of-order.md) | fixed |
 | sql | [COMMIT stored a currval that its own replay had not drawn](bug-currval-survives-the-replay.md) | fixed |
 | sql | [Differences from PostgreSQL were listed, and neither mended nor refused](bug-differences-were-listed-and-not-refused.md) | fixed |
 | sql | [DROP DATABASE ignored its name, and dropped the current database](bug-drop-database-ignored-its-name.md) | fixed |
+| sql | [Every check of a balance came before any debit](bug-every-check-came-before-any-debit.md) | fixed |
 | sql | [FOR UPDATE locked nothing through a view, or beside one](bug-for-update-locked-nothing-beside-a-view.md) | fixed |
 | sql | [A prepared statement failed in every database whose types differed from its first](bug-guessed-types-in-another-database.md) | fixed |
 | sql | [`lag` failed on a row that it never reached](bug-lag-worked-out-a-row-that-it-never-reached.md) | fixed |
@@ -342,6 +404,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A transaction that read a sequence and drew from it got 40001 at every try](bug-lone-transaction-conflicts-with-its-sequence.md) | fixed |
 | sql | [A thousand ORs overflowed the stack](bug-long-expressions-overflow-the-stack.md) | fixed |
 | sql | [Two new columns drew from one sequence in the wrong order](bug-new-columns-drew-one-after-another.md) | fixed |
+| sql | [The new rows of two transactions shared a lock](bug-new-rows-shared-a-lock.md) | fixed |
 | sql | [A transaction that made a sequence and drew from it conflicted with every other definition](bug-new-sequence-conflicts-with-any-definition.md) | fixed |
 | sql | [Our own dumps did not restore](bug-our-own-dumps-did-not-restore.md) | fixed |
 | sql | [A sequence gave a value twice after a payment aborted](bug-overlay-outlives-its-era.md) | fixed |
@@ -355,60 +418,112 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [The change feed sent an upsert's rows twice](bug-the-feed-sent-an-upsert-twice.md) | fixed |
 | sql | [The oid of a type was looked up in another merchant's catalog](bug-the-oid-of-a-type-was-read-in-another-merchant.md) | fixed |
 | sql | [Without its qualifier, a statement was another one](bug-the-scanner-rewrote-statements.md) | fixed |
+| sql | [Names of the system's hid a user's own, and the other way round](bug-the-systems-names-hid-a-users.md) | fixed |
 | sql | [Three slips in the fixes for constants, `lag` and joined names](bug-three-slips-in-the-fixes-for-answers.md) | fixed |
+| sql | [Triggers and functions ran too often, too seldom, or as the wrong user](bug-triggers-and-calls-ran-in-the-wrong-context.md) | fixed |
 | sql | [Valid names were refused, or said not to exist](bug-valid-names-were-not-found.md) | fixed |
 | sql | [Some writes that PostgreSQL refuses were taken](bug-writes-that-postgres-refuses-were-taken.md) | fixed |
 | sessions | [A cursor gave rows that a later write had changed](bug-a-cursor-missed-a-later-write.md) | fixed |
 | sessions | [A deadlock was found where there was none](bug-a-deadlock-was-found-where-there-was-none.md) | fixed |
 | sessions | [A rerun on a node that could not hear stalled a healthy database for 3 s](bug-a-deaf-rerun-held-up-a-database.md) | fixed |
+| sessions | [A plain dump got 40001 when another session created a table](bug-a-dump-conflicted-with-new-tables.md) | fixed |
+| sessions | [A function's cursor made a whole transaction conflict](bug-a-functions-cursor-made-a-whole-transaction-conflict.md) | fixed |
+| sessions | [ROLLBACK TO closed the wrong cursors, and kept a lock](bug-a-functions-cursor-was-on-the-wrong-side-of-a-savepoint.md) | fixed |
+| sessions | [A handover failed a transaction that no longer held a lock](bug-a-handover-failed-a-transaction-that-held-no-lock.md) | fixed |
+| sessions | [A cursor WITH HOLD missed rows that its transaction deleted](bug-a-held-cursor-missed-what-its-transaction-deleted.md) | fixed |
 | sessions | [A job that was given back cost its worker the next one](bug-a-job-that-was-given-back-cost-the-next.md) | fixed |
 | sessions | [A long load waited for newcomers to catch up](bug-a-long-load-waited-for-newcomers.md) | fixed |
+| sessions | [A query that asked about its session lost its notification](bug-a-notification-beside-a-session-function-was-dropped.md) | fixed |
+| sessions | [A procedure across databases ignored advisory locks](bug-a-procedure-across-databases-ignored-advisory-locks.md) | fixed |
+| sessions | [A procedure across databases stopped at a busy row once it had committed](bug-a-procedure-stopped-at-a-busy-row.md) | fixed |
+| sessions | [A procedure that had paid was told to retry](bug-a-procedure-that-had-paid-was-told-to-retry.md) | fixed |
+| sessions | [A procedure across databases compared a merchant's enum as text](bug-a-procedure-took-an-enum-for-text.md) | fixed |
+| sessions | [A query that asked about its session forgot its database](bug-a-query-of-its-session-forgot-its-database.md) | fixed |
+| sessions | [An error that a function raised as 55P03 was not checked at COMMIT](bug-a-raised-lock-error-was-not-checked-at-commit.md) | fixed |
+| sessions | [A statement that got 40001 kept its locks after ROLLBACK TO](bug-a-refused-statement-kept-its-locks.md) | fixed |
 | sessions | [A transaction that ran again waited behind the writers that were waiting for it](bug-a-rerun-waited-behind-its-own-waiters.md) | fixed |
 | sessions | [A revised answer disagreed with a list of databases](bug-a-revised-answer-disagreed-with-a-list.md) | fixed |
+| sessions | [A portal that was read between two writes stopped its node](bug-a-revised-portal-stopped-its-node.md) | fixed |
 | sessions | [Setting the search path to NULL succeeded, and kept the last merchant](bug-a-search-path-of-null-kept-the-last-merchant.md) | fixed |
 | sessions | [A session could set a sequence after it had lost its advisory lock](bug-a-setval-outlived-its-lock.md) | fixed |
 | sessions | [A stream failed if it read on during a takeover](bug-a-stream-failed-during-a-takeover.md) | fixed |
 | sessions | [A query committed its first part, and then reported a syntax error](bug-a-syntax-error-came-after-a-commit.md) | fixed |
+| sessions | [A wait for an advisory lock never ended after its node was replaced](bug-a-wait-for-an-advisory-lock-never-ended.md) | fixed |
+| sessions | [The answers of a first run came with 40003](bug-answers-of-a-first-run-came-with-40003.md) | fixed |
 | sessions | [COPY reported success and stored other rows than its file held](bug-copy-drops-rows.md) | fixed |
 | sessions | [COPY passed over a header without reading it](bug-copy-passed-over-a-header-unread.md) | fixed |
+| sessions | [One merchant's cursors filled the cache's disk](bug-cursors-filled-the-cache-disk.md) | fixed |
+| sessions | [Deferred triggers warned nobody](bug-deferred-triggers-warned-nobody.md) | fixed |
 | sessions | [An error followed ParseComplete and BindComplete](bug-error-followed-bind-complete.md) | fixed |
+| sessions | [One merchant's listeners stalled its neighbours](bug-listeners-stalled-a-neighbour.md) | fixed |
 | sessions | [An advisory lock stayed with a session that could never release it](bug-lock-is-held-for-ever.md) | fixed |
 | sessions | [An advisory lock was taken from a session on a node that had just joined](bug-lock-is-taken-from-a-new-node.md) | fixed |
 | sessions | [A session went on without its advisory lock or its temporary tables](bug-lost-hold-goes-unnoticed.md) | fixed |
+| sessions | [MOVE and a CALL across databases outlasted statement_timeout](bug-move-and-call-outlasted-their-timeout.md) | fixed |
 | sessions | [A refused COMMIT left its block open without its writes](bug-refused-commit-keeps-its-block.md) | fixed |
 | sessions | [A transaction that ran again could go unanswered for a minute](bug-reruns-had-no-deadline.md) | fixed |
 | sessions | [Reruns on a busy database wait over 10 s for an answer](bug-reruns-queue-for-ten-seconds.md) | fixed |
+| sessions | [ROLLBACK TO dropped writes from before its savepoint](bug-rollback-to-dropped-earlier-writes.md) | fixed |
 | sessions | [The end of a session dropped a lasting schema](bug-session-drops-another-schema.md) | fixed |
 | sessions | [SKIP LOCKED gave two workers the same job](bug-skip-locked-gave-two-workers-one-job.md) | fixed |
 | sessions | [A read outlasted its timeout while the bucket was silent](bug-timeout-waited-for-the-bucket.md) | fixed |
+| sessions | [One merchant's unread feeds filled a node's memory](bug-unread-feeds-filled-a-nodes-memory.md) | fixed |
 | security | [A tenant that had given its memory back could still lose its sessions](bug-a-debtor-paid-twice.md) | fixed |
 | security | [A dozen tenants could take a whole pool of memory](bug-a-dozen-tenants-took-a-pool.md) | fixed |
 | security | [A drop that is sent whole can conflict with a cluster's first role](bug-a-drop-conflicts-with-the-first-role.md) | fixed |
 | security | [A merchant could search for a schema with another's fingerprint](bug-a-fingerprint-could-be-forged.md) | fixed |
 | security | [A forged number from a peer overflowed](bug-a-forged-number-overflowed.md) | fixed |
 | security | [A grant of SELECT, INSERT, UPDATE and DELETE let a role drop tables](bug-a-grant-gave-more-than-it-named.md) | fixed |
+| security | [A grant on a mistyped name waited for the next merchant](bug-a-grant-waited-for-the-next-merchant.md) | fixed |
+| security | [A merchant learnt names that the platform's statement had brought](bug-a-merchant-learnt-the-platforms-names.md) | fixed |
+| security | [A merchant's trigger replaced the platform's cursor](bug-a-merchants-trigger-replaced-the-platforms-cursor.md) | fixed |
 | security | [A role that may read a database could not dump it](bug-a-reader-could-not-dump.md) | fixed |
 | security | [A role that may only read took the turns of a merchant's writers](bug-a-reader-took-the-writers-turns.md) | fixed |
+| security | [A reader wrote after SET ROLE](bug-a-reader-wrote-after-set-role.md) | fixed |
+| security | [A revoke could take 30 s](bug-a-revoke-could-take-thirty-seconds.md) | fixed |
 | security | [A role paid for the platform's work on a database of its name](bug-a-role-paid-for-a-database-of-its-name.md) | fixed |
+| security | [An open session kept a revoked group](bug-a-session-kept-a-revoked-group.md) | fixed |
+| security | [A slot passed to a dropped role's namesake](bug-a-slot-passed-to-a-namesake.md) | fixed |
+| security | [An export held temporary tables, and rows that never committed](bug-an-export-held-other-sessions-rows.md) | fixed |
 | security | [An imported trigger lent the importer's rights](bug-an-imported-trigger-lent-the-importers-rights.md) | fixed |
+| security | [Any definition gave its role every enum](bug-any-definition-took-every-type.md) | fixed |
+| security | [CONNECT was enough to hear every notification](bug-connect-was-enough-to-hear.md) | fixed |
+| security | [Definitions passed by the check of rights](bug-definitions-passed-by-the-check-of-rights.md) | fixed |
+| security | [Grants that 0.1.0 took began to fail](bug-grants-of-the-first-release-failed.md) | fixed |
+| security | [`import` bound names in `public` to the merchant's own objects](bug-import-gave-names-in-public-to-the-merchant.md) | fixed |
+| security | [`import` refreshed a materialized view past row security](bug-import-refreshed-a-view-past-row-security.md) | fixed |
+| security | [Limits were lifted by rights that were given elsewhere](bug-limits-were-lifted-from-elsewhere.md) | fixed |
 | security | [One session could take gigabytes that nothing counted](bug-memory-that-nothing-counts.md) | fixed |
+| security | [Views and functions lent rights that nobody had given them](bug-objects-lent-rights-that-nobody-gave.md) | fixed |
 | security | [An open transaction paid too little for its pages](bug-open-transactions-paid-too-little.md) | fixed |
 | security | [Any session could read and change another's temporary tables](bug-others-temporary-tables.md) | fixed |
 | security | [The platform's prepared statements were counted nowhere](bug-the-platforms-prepared-statements-were-unbounded.md) | fixed |
+| security | [The session judged some definitions, and logged only those](bug-the-session-judged-some-definitions.md) | fixed |
 | security | [Two roles could take every seat, the platform's too](bug-two-roles-took-every-seat.md) | fixed |
 | operations | [A backlog was too large to follow](bug-a-backlog-was-too-large-to-follow.md) | fixed |
+| operations | [A repeated backup passed, though its target had lost objects](bug-a-backup-trusted-its-target.md) | fixed |
 | operations | [A command could crash as it ended](bug-a-command-crashed-as-it-ended.md) | fixed |
 | operations | [A hung cache disk kept a node from starting](bug-a-hung-disk-kept-a-node-from-starting.md) | fixed |
 | operations | [`migrate` could build a large index and leave no line in the ledger](bug-a-large-migration-left-no-line.md) | fixed |
 | operations | [The billing example reported "insufficient funds" for an invoice that was then paid](bug-billing-example-forgets-a-doubt.md) | fixed |
 | operations | [One damaged database stopped `query`, `migrate` and `backup` for every merchant](bug-damaged-database-stops-the-tools.md) | fixed |
+| operations | [`import --follow` cut over after an alteration that changed rows](bug-import-cut-over-after-an-alteration.md) | fixed |
+| operations | [`import --follow` cut over without a late commit](bug-import-cut-over-without-a-late-commit.md) | fixed |
+| operations | [`import` lost a partition that was in another schema](bug-import-lost-a-partition-in-another-schema.md) | fixed |
 | operations | [Following missed changes that leave no row in the source's log](bug-import-missed-changes-without-rows.md) | fixed |
+| operations | [`import --follow` reported late writes that there had not been](bug-import-reported-late-writes-that-were-not.md) | fixed |
+| operations | [`import --follow` skipped changes on a restored cluster](bug-import-skipped-changes-after-a-restore.md) | fixed |
+| operations | [`import --follow` stopped for good at ordinary changes](bug-import-stopped-at-ordinary-changes.md) | fixed |
+| operations | [`migrate` guessed where a file's undoing began](bug-migrate-guessed-at-markers.md) | fixed |
 | operations | [`migrate` exited with 0 although a database lacked a file](bug-migrate-misses-a-replaced-database.md) | fixed |
 | operations | [`migrate` ran the Down half of a file](bug-migrate-ran-the-down-half.md) | fixed |
+| operations | [`migrate` refused a folder that 0.1.0 had applied](bug-migrate-refused-an-applied-folder.md) | fixed |
 | operations | [`migrate` and `query` did not wait for a cluster that was away when they started](bug-patience-began-after-the-first-login.md) | fixed |
 | operations | [`query` read another table than the statement meant in its database](bug-query-reads-another-table.md) | fixed |
 | operations | [pg_stat_statements dropped most calls](bug-statement-counts-were-short.md) | fixed |
 | operations | [`export` left out acknowledged commits or never ended, and `verify` refused a copy](bug-tools-mistake-a-running-cluster.md) | fixed |
+| operations | [Two copies of `migrate` ran a `CONCURRENTLY` file twice](bug-two-migrates-built-an-index-twice.md) | fixed |
+| operations | [After an upgrade, verify called a sound segment damaged](bug-verify-called-a-segment-damaged-after-an-upgrade.md) | fixed |
 | speed | [A late alarm woke a sleeping thread](bug-a-late-alarm-woke-a-sleeping-thread.md) | fixed |
 | speed | [Some writes of a saturated database waited for five seconds](bug-some-writes-of-a-saturated-database-wait.md) | fixed |
 | speed | [A node with more than two threads left a request unanswered for 30 s or more](bug-standby-strands-a-request.md) | fixed |
@@ -435,6 +550,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A second look at SQL answers](a-second-look-at-answers.md) | done |
 | sql | [Thirty-five applications](thirty-five-applications.md) | done |
 | sessions | [A second look at connections, sequences and types](a-second-look-at-the-edges.md) | done |
+| security | [A feed's backlog is judged by the row security of its time](a-feeds-backlog-and-row-security.md) | done |
 | security | [The check of rights, streams and sorted loads](the-check-of-rights-and-streams.md) | done |
 | speed | [Benchmarks of earlier builds](earlier-benchmarks.md) | done |
 | speed | [What lanes, plans and carried batches gain together](lanes-plans-and-carrying-together.md) | done |
@@ -446,6 +562,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | speed | [Every run of `suite`: hard cases, and PostgreSQL](suite.md) | done |
 | speed | [Format 12's figures beside 0.1.0](the-figures-of-format-12.md) | done |
 | speed | [What the fixes at the edges cost the month-end run](what-the-edge-fixes-cost.md) | done |
+| testing | [One storm crosses packs, copies, cancels, closing, damage and a short retention](a-storm-of-everything-that-deletes.md) | done |
 | testing | [Bugs found by the fault tests](bugs-found.md) | done |
 | testing | [Other instances of the losses and wrong answers that were fixed](check-other-instances-of-the-losses-and-wrong-answers.md) | done |
 | testing | [What failed once packs, the feed and the cure for waves were together](four-tests-after-the-feed-and-the-waves.md) | done |
