@@ -208,7 +208,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [Four cases that the fixes for damage and erasure left](bug-what-damage-and-size-still-keep.md) | open |
 | history | [A transaction that cannot move reads behind the position that it was told](bug-a-transaction-that-cannot-move-reads-behind-its-position.md) | open |
 | history | [The clock stops while the bucket refuses every LIST](bug-the-clock-stops-while-listings-fail.md) | open |
-| history | [The feed misses partitions, and a renamed backlog, from before an upgrade is finished](bug-the-feed-misses-partitions-during-an-upgrade.md) | open |
 | history | [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md) | open |
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
 | sql | [A deferred trigger misses a later SET](bug-a-deferred-trigger-misses-a-later-setting.md) | open |
@@ -221,7 +220,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
 | sessions | [A listener of the fleet misses channels that have a dot](bug-a-listener-of-the-fleet-misses-dotted-channels.md) | open |
 | sessions | [RETURNING locks nothing before an advisory lock in a first query](bug-returning-in-a-first-query-locks-nothing.md) | open |
-| sessions | [The fleet's feed is silent about a copy, a drop and a narrowed publication](bug-the-fleets-feed-is-silent-about-three-things.md) | open |
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
 | security | [The audit log lost lines if a node died, or nobody read it](bug-the-audit-log-lost-lines.md) | open |
@@ -343,6 +341,8 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [Pages that were staged for a name that never committed stayed for ever](bug-pages-of-a-name-that-never-committed-stayed.md) | fixed |
 | history | [A sequence's past changed when its database changed owner](bug-past-of-a-sequence-changes.md) | fixed |
 | history | [A large transaction's rows had positions before the last one's end](bug-positions-of-two-transactions-overlapped.md) | fixed |
+| history | [The feed missed partitions, and a renamed backlog, from before an upgrade was finished](bug-the-feed-misses-partitions-during-an-upgrade.md) | fixed |
+| history | [The fleet's feed was silent about a copy, a drop and a narrowed publication](bug-the-fleets-feed-is-silent-about-three-things.md) | fixed |
 | history | [The fleet's feed left out tables that its publication named](bug-the-fleets-feed-left-out-published-tables.md) | fixed |
 | history | [`verify` passed a copy whose past could not be read](bug-verify-overlooked-a-copys-origin.md) | fixed |
 | sql | [A catalog query for one merchant quietly read another's, and found nothing](bug-a-catalog-filter-read-the-wrong-merchant.md) | fixed |

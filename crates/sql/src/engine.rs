@@ -299,8 +299,15 @@ fn run_stretch(
             }
         }
         let Some(management) = management else { return Ok(Ok(image)) };
-        match management.and_then(|management| management.apply(&mut image, options.database, holds_objects))
-        {
+        let managed = management.and_then(|management| {
+            let before = image.clone();
+            let answer = management.apply(&mut image, options.database, holds_objects)?;
+            if worker.caches.captures_all {
+                image = crate::feed::past_a_drop(&before, image.clone())?;
+            }
+            Ok(answer)
+        });
+        match managed {
             Ok(answer) => output.answers.push(answer),
             Err(error) => return Ok(Err(error)),
         }

@@ -5,12 +5,16 @@ use std::{collections::VecDeque, sync::Arc};
 use bytes::{Buf, BufMut};
 use host::Map;
 use sql::{
-    ALWAYS_THERE, PUBLIC,
-    feed::{Described, DescribedColumn, Lsn, Operation, Operations, Publication, Record, records},
+    ALWAYS_THERE, Answer, Command, PUBLIC,
+    feed::{Described, DescribedColumn, Event, Lsn, Operation, Operations, Publication, Record, records},
 };
-use values::{Result, SqlError, Type, fail};
+use values::{Result, SqlError, SqlState, Type, fail};
 
-use super::{Commit, Scope, wanted::Wanted};
+use super::{
+    Commit, Scope,
+    lookup::{self, Lack, Lookup},
+    wanted::Wanted,
+};
 
 /// Beyond this it forgets them all, and describes each again.
 const MOST_RELATIONS: usize = 500_000;
@@ -33,6 +37,7 @@ struct Relation {
 }
 
 /// The transaction that is being spelt.
+#[derive(Default)]
 struct Open {
     commit: Lsn,
     /// The position of its next record. Consumers that resume in the middle of a transaction need each to have its own.
@@ -41,19 +46,24 @@ struct Open {
     /// The tables of one TRUNCATE must be named together, or their foreign keys would forbid it.
     truncated: Vec<u32>,
     truncation_options: u8,
+    /// The tables that it has described in the database whose part is being spelt.
+    described: Vec<u32>,
+    /// What that part's next record needs, with the answers so far.
+    lack: Option<(Lack, Vec<Answer>)>,
 }
 
 pub struct Encoder {
-    wanted: Wanted,
+    pub wanted: Wanted,
     relations: Map<(Arc<str>, u32), Relation>,
     oids_given: u32,
     /// Each with the position at which its transaction commits.
     commits: VecDeque<(Lsn, Commit)>,
     open: Option<Open>,
+    began_at: u64,
 }
 
 impl Encoder {
-    pub fn new(own: &Arc<str>, options: &[(String, String)]) -> Result<Self> {
+    pub fn new(own: &Arc<str>, options: &[(String, String)], now: u64) -> Result<Self> {
         let (mut names, mut version) = (Vec::new(), "0");
         for (name, value) in options {
             match &**name {
@@ -76,7 +86,7 @@ impl Encoder {
             fail!(INVALID_PARAMETER, "publication_names parameter missing");
         }
         let (relations, oids_given, commits, open) = Default::default();
-        Ok(Self { wanted: Wanted::new(own, names), relations, oids_given, commits, open })
+        Ok(Self { wanted: Wanted::new(own, names), relations, oids_given, commits, open, began_at: now })
     }
 
     /// See [`Wanted::heed`].
@@ -86,6 +96,15 @@ impl Encoder {
             self.check_tables_again();
         }
         Ok(has_changed)
+    }
+
+    /// See [`Wanted::enforce`].
+    pub fn enforce(&mut self, publications: Vec<Publication>) -> bool {
+        let has_changed = self.wanted.enforce(publications);
+        if has_changed {
+            self.check_tables_again();
+        }
+        has_changed
     }
 
     /// The names of the publications that it is for, as one text.
@@ -133,7 +152,33 @@ impl Encoder {
         self.commits.front().map(|(at, _)| *at)
     }
 
-    /// Spells the rest of that transaction, or as much as `budget` has bytes for.
+    /// What must be looked up, and [supplied](Self::supply), before it can spell any more.
+    pub fn lacks(&self) -> Option<Lookup> {
+        let (lack, answers) = self.open.as_ref()?.lack.as_ref()?;
+        lack.lookup(&self.commits.front()?.1, answers.len())
+    }
+
+    pub fn supply(&mut self, found: Result<Answer>) -> Result<()> {
+        let (Some((commit, part)), Some(Open { lack: Some((lack, answers)), .. })) =
+            (self.commits.front(), &mut self.open)
+        else {
+            fail!(INTERNAL, "nothing was to be looked up")
+        };
+        let must_exist = matches!(lack, Lack::Tables(Event::Copied) | Lack::Rows(..));
+        answers.push(match found {
+            // The transaction itself has made it, or dropped it.
+            Err(error) if error.state == SqlState::UNKNOWN_DATABASE && !must_exist => {
+                Answer::counted(Command::Select, 0)
+            }
+            Err(error) if [SqlState::UNKNOWN_DATABASE, SqlState::CORRUPT].contains(&error.state) => {
+                return Err(lookup::cannot_carry(&part.database, *commit, &error.message));
+            }
+            found => found?,
+        });
+        Ok(())
+    }
+
+    /// Spells the rest of that transaction, or as much as `budget` has bytes for, or up to what it [lacks](Self::lacks).
     pub fn spell(
         &mut self,
         budget: &mut usize,
@@ -145,27 +190,23 @@ impl Encoder {
             let parts = self.commits.iter().take_while(|(at, _)| *at == commit);
             let next =
                 Lsn(commit.0.saturating_sub(parts.map(|(_, part)| records(&part.rows).count() as u64).sum()));
-            Open { commit, next, has_begun: false, truncated: Vec::new(), truncation_options: 0 }
+            Open { commit, next, ..Open::default() }
         });
         while let Some((_, mut part)) = self.commits.pop_front_if(|(at, _)| *at == commit) {
             while let Some(record) = { records(&part.rows).next() }.transpose()? {
-                if *budget == 0 {
+                if *budget == 0
+                    || !self.spell_record(&mut open, (&part, record), budget, bypasses_row_security, sink)?
+                {
                     self.commits.push_front((commit, part));
                     self.open = Some(open);
                     return Ok(());
-                }
-                *budget = budget.saturating_sub(RECORD_BYTES + record.body.len());
-                let key = (part.database.clone(), record.table);
-                match (record.operation, self.relations.get_mut(&key)) {
-                    (None, _) => self.describe(key, record.body, bypasses_row_security)?,
-                    (Some(operation), Some(relation)) => open.change(relation, operation, record.body, sink),
-                    (Some(_), None) => fail!(CORRUPT, "a changed row's table has not been described"),
                 }
                 open.next = open.next.next();
                 let length = record.size_in_bytes();
                 part.rows.advance(length);
             }
             open.end_truncation(sink);
+            open.described.clear();
         }
         open.end(sink);
         if self.relations.len() > MOST_RELATIONS {
@@ -174,17 +215,139 @@ impl Encoder {
         Ok(())
     }
 
+    /// Returns false if it has yet to be finished, once what it lacks has been looked up.
+    fn spell_record(
+        &mut self,
+        open: &mut Open,
+        (part, record): (&Commit, Record),
+        budget: &mut usize,
+        bypasses_row_security: bool,
+        sink: &mut impl Sink,
+    ) -> Result<bool> {
+        *budget = budget.saturating_sub(RECORD_BYTES + record.body.len());
+        let database = &part.database;
+        let lack = match (open.lack.take(), record.operation) {
+            (None, Some(operation)) => {
+                open.change(self.relation(database, record.table)?, operation, record.body, sink);
+                None
+            }
+            (None, None) => match Event::of(record) {
+                Some(event) => self.meet(event, database, open.commit)?,
+                None => {
+                    open.described.push(record.table);
+                    self.describe(part, record, &[], bypasses_row_security)?
+                }
+            },
+            (Some((Lack::Lineage(..), answers)), _) => {
+                self.describe(part, record, &answers, bypasses_row_security)?
+            }
+            (Some((Lack::Tables(event), answers)), _) => {
+                let descriptions = lookup::descriptions(&answers[0])?;
+                // Those that the transaction has changed go by the names that it gave them.
+                let mut tables = records(&descriptions).collect::<Result<Vec<_>>>()?;
+                tables.retain(|it| !open.described.contains(&it.table));
+                for &table in &tables {
+                    self.describe(part, table, &[], bypasses_row_security)?;
+                }
+                match event {
+                    Event::Copied => self.begin_copy(database, &tables)?,
+                    _ => self.spell_drop(open, database, &tables, sink).map(|()| None)?,
+                }
+            }
+            (Some((Lack::Rows(mut tables, sent), answers)), _) => {
+                let (answer, (table, _)) = (&answers[0], &tables[tables.len() - 1]);
+                if sent.is_some_and(|sent| !answer.window.as_ref().is_some_and(|it| it.follows(&sent))) {
+                    fail!(RETRY, "the rest of the rows of database \"{database}\" can no longer be read");
+                }
+                let relation = self.relation(database, *table)?;
+                for body in lookup::inserts(answer) {
+                    *budget = budget.saturating_sub(RECORD_BYTES + body.len());
+                    open.change(relation, Operation::Insert, &body, sink);
+                }
+                let sent = answer.window.as_deref().copied().filter(|it| it.has_more);
+                tables.pop_if(|_| sent.is_none());
+                (!tables.is_empty()).then_some(Lack::Rows(tables, sent))
+            }
+        };
+        open.lack = lack.map(|lack| (lack, Vec::new()));
+        Ok(open.lack.is_none())
+    }
+
+    fn relation(&mut self, database: &Arc<str>, table: u32) -> Result<&mut Relation> {
+        match self.relations.get_mut(&(database.clone(), table)) {
+            Some(relation) => Ok(relation),
+            None => fail!(CORRUPT, "a changed row's table has not been described"),
+        }
+    }
+
+    fn meet(&mut self, event: Event, database: &Arc<str>, commit: Lsn) -> Result<Option<Lack>> {
+        let sent = self.wanted.operations_in(database);
+        match event {
+            Event::Copied => Ok(sent.has(Operation::Insert).then_some(Lack::Tables(event))),
+            Event::Dropped => Ok(sent.has(Operation::Truncate).then_some(Lack::Tables(event))),
+            Event::DroppedDamaged if sent != Operations::default() => Err(lookup::cannot_carry(
+                database,
+                commit,
+                "It has been dropped, and its tables are not known.",
+            )),
+            Event::Repartitioned => {
+                let own = self.relations.iter_mut().filter(|((own, _), _)| own == database);
+                own.for_each(|(_, relation)| relation.digest = blake3::hash(&[]));
+                Ok(None)
+            }
+            Event::DroppedDamaged | Event::Republished => Ok(None),
+        }
+    }
+
+    /// A copy is an insert of each row.
+    fn begin_copy(&mut self, database: &Arc<str>, tables: &[Record]) -> Result<Option<Lack>> {
+        let mut queries = Vec::new();
+        for record in tables.iter().rev() {
+            if self.relation(database, record.table)?.operations.has(Operation::Insert) {
+                queries.push((record.table, lookup::query_for_rows(&Described::decode(record.body)?)));
+            }
+        }
+        Ok((!queries.is_empty()).then_some(Lack::Rows(queries, None)))
+    }
+
+    /// A drop is one truncation of these tables, and of those that the transaction has changed.
+    fn spell_drop(
+        &mut self,
+        open: &mut Open,
+        database: &Arc<str>,
+        tables: &[Record],
+        sink: &mut impl Sink,
+    ) -> Result<()> {
+        for table in std::mem::take(&mut open.described).into_iter().chain(tables.iter().map(|it| it.table)) {
+            open.change(self.relation(database, table)?, Operation::Truncate, &[0], sink);
+        }
+        open.end_truncation(sink);
+        Ok(())
+    }
+
+    /// `looked_up` has the answers for the table's lineage, if it has lacked that.
     fn describe(
         &mut self,
-        key: (Arc<str>, u32),
-        description: &[u8],
+        part: &Commit,
+        record: Record,
+        looked_up: &[Answer],
         bypasses_row_security: bool,
-    ) -> Result<()> {
-        let (digest, known) = (blake3::hash(description), self.relations.get(&key));
+    ) -> Result<Option<Lack>> {
+        let key = (part.database.clone(), record.table);
+        let (mut digest, known) = (blake3::hash(record.body), self.relations.get(&key));
         if known.is_some_and(|known| known.digest == digest) {
-            return Ok(());
+            return Ok(None);
         }
-        let (database, table) = (&*key.0, Described::decode(description)?);
+        let (database, mut table) = (&*key.0, Described::decode(record.body)?);
+        if !looked_up.is_empty() {
+            let holds;
+            (table.lineage, holds) = lookup::lineage(&table, looked_up)?;
+            digest = if holds { digest } else { blake3::hash(&[]) };
+        } else if table.lacks_lineage && self.wanted.depends_on_lineage(database, &table) {
+            let later = Some(self.began_at).filter(|&it| it > part.stamp);
+            let moments = [part.stamp - 1, part.stamp].into_iter().chain(later);
+            return Ok(Some(Lack::Lineage(record.table, moments.collect())));
+        }
         let operations = self.wanted.operations(database, &table);
         let is_published = operations != Operations::default();
         if is_published && table.has_row_security && !bypasses_row_security {
@@ -202,7 +365,7 @@ impl Encoder {
         let schema = schema_in_feed(&self.wanted.own, database, table.schema.as_deref());
         let unsent = is_published.then(|| relation_message(oid, &schema, &table, is_own));
         self.relations.insert(key, Relation { oid, digest, operations, unsent });
-        Ok(())
+        Ok(None)
     }
 
     /// For one whose publications have changed, or who has lost the right to bypass row security.

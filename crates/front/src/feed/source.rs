@@ -1,12 +1,15 @@
 //! What a reader of the change feed needs from the cluster. Moments and stamps are in microseconds since 1970.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use sql::DatabaseId;
 use values::{Result, SqlError, SqlState};
+
+/// How long a reader goes on trying. It is twice the longest outage that any failure of nodes may cause.
+pub const PATIENCE: Duration = Duration::from_secs(60);
 
 /// What one transaction changed in one database.
 #[derive(Debug, Serialize, Deserialize)]
@@ -39,6 +42,14 @@ pub struct Window {
 impl Window {
     pub fn size_in_bytes(&self) -> usize {
         self.commits.iter().map(|commit| size_of::<Commit>() + commit.rows.len()).sum()
+    }
+
+    /// Cuts it short.
+    pub(crate) fn end_by(&mut self, moment: u64) {
+        if moment < self.through {
+            self.commits.retain(|commit| commit.stamp <= moment);
+            (self.through, self.is_current) = (moment, false);
+        }
     }
 }
 

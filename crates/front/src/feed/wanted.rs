@@ -1,7 +1,7 @@
 //! Which changes a consumer is sent, given the names of publications that it has asked for.
 //!
 //! A database's own publications are recorded with its rows, so they count as they were at the commit. The fleet's are kept in
-//! `postgres`, and count as they are once a window has been read.
+//! `postgres`, and are looked up as they were then. No window spans a change of them.
 
 use std::sync::Arc;
 
@@ -19,12 +19,23 @@ pub struct Wanted {
     pub names: Vec<String>,
     /// The publications that have those names now.
     named: Vec<Publication>,
+    /// Those that the names stood for in the window that is being spelt.
+    in_force: Vec<Publication>,
+    /// Until then, it takes the present ones for those.
+    has_looked_back: bool,
     of_fleet: Vec<OfFleet>,
 }
 
 impl Wanted {
     pub fn new(own: &Arc<str>, names: Vec<String>) -> Self {
-        Self { own: own.clone(), names, named: Vec::new(), of_fleet: Vec::new() }
+        Self {
+            own: own.clone(),
+            names,
+            named: Vec::new(),
+            in_force: Vec::new(),
+            has_looked_back: false,
+            of_fleet: Vec::new(),
+        }
     }
 
     /// Takes the publications that its database now has. Returns whether those that it has named have changed.
@@ -36,15 +47,58 @@ impl Wanted {
         if self.named == publications {
             return Ok(false);
         }
-        (self.of_fleet, self.named) = (OfFleet::among(&publications), publications);
+        self.named = publications.clone();
+        self.enforce(publications);
+        self.has_looked_back = false;
         Ok(true)
+    }
+
+    /// What its names stood for among the publications of an earlier moment: the one that had the name, or else the one that has
+    /// it now. One that had yet to be made counts as it is.
+    pub fn among(&self, earlier: &[Publication]) -> Vec<Publication> {
+        let then = |now: &Publication| {
+            let namesake = earlier.iter().find(|it| it.name == now.name);
+            namesake.or_else(|| earlier.iter().find(|it| it.id == now.id)).unwrap_or(now).clone()
+        };
+        self.named.iter().map(then).collect()
+    }
+
+    /// Goes by these from now on. Returns whether that is a change.
+    pub fn enforce(&mut self, publications: Vec<Publication>) -> bool {
+        let has_changed = self.in_force != publications;
+        (self.of_fleet, self.in_force) = (OfFleet::among(&publications), publications);
+        self.has_looked_back = true;
+        has_changed
+    }
+
+    /// Whether those that were in force in the last window are still so.
+    pub fn goes_by_the_present(&self) -> bool {
+        self.has_looked_back && self.in_force == self.named
+    }
+
+    /// What the fleet's publications send of any of a database's tables.
+    pub fn operations_in(&self, database: &str) -> Operations {
+        Operations::union(
+            self.of_fleet.iter().filter(|it| it.covers(database)).map(|it| it.publication.operations),
+        )
+    }
+
+    /// Whether a table that was recorded without its lineage might be sent because of that.
+    pub fn depends_on_lineage(&self, database: &str, table: &Described) -> bool {
+        let may_have_parent =
+            |it: &OfFleet| it.covers(database) && !it.has(database, table.names_in_public());
+        let may_be_renamed = |it: &Publication| !it.is_of_fleet() && table.published_by(it).is_none();
+        self.of_fleet.iter().any(may_have_parent)
+            || *database == *self.own
+                && !table.publications.is_empty()
+                && self.named.iter().any(may_be_renamed)
     }
 
     pub fn scope(&self) -> Scope {
         if *self.own != *ALWAYS_THERE {
             return Scope::Database(self.own.clone());
         }
-        let patterns = self.named.iter().flat_map(|it| it.databases.clone());
+        let patterns = self.in_force.iter().flat_map(|it| it.databases.clone());
         Scope::Fleet(patterns.chain([ALWAYS_THERE.into()]).collect())
     }
 

@@ -142,7 +142,7 @@ pub fn rows<const N: usize>(answer: &Answer) -> impl Iterator<Item = [String; N]
 }
 
 /// The elements of a `text[]`.
-pub(super) fn names_in(array: &str) -> Vec<String> {
+pub fn names_in(array: &str) -> Vec<String> {
     let parsed = Type::Array(&Type::Text).parse_text(array, &Default::default());
     parsed.iter().flat_map(Value::array).map(|name| name.text().into()).collect()
 }

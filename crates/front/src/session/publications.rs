@@ -4,18 +4,22 @@ use std::sync::Arc;
 
 use sql::{
     ALWAYS_THERE, Answer, Effect, PUBLIC, Privileges, Sessions, Statement,
-    feed::{Lineage, OfFleet, Publication, decode_publications},
+    feed::{Event, OfFleet, Publication, decode_publications, records},
 };
 use values::{Result, Type, Value, fail};
 
 use super::Session;
 use crate::{
-    Backend, Ending, Routed,
-    feed::pgoutput::schema_in_feed,
+    Backend, Commit, Ending, Routed, Window,
+    feed::{
+        lookup::{self, Lookup},
+        pgoutput::{Encoder, schema_in_feed},
+    },
     roles::store::{rows, statement},
 };
 
 const DATABASES_AT_ONCE: usize = 256;
+const PUBLICATIONS: &str = "SELECT bucketbound_publications()";
 const TABLES: &str = "SELECT (SELECT nspname FROM pg_namespace WHERE oid = relnamespace), relname, \
     ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum), \
     ARRAY(SELECT a.relname FROM pg_partition_ancestors(c.oid) JOIN pg_class a ON a.oid = relid \
@@ -33,8 +37,52 @@ impl<B: Backend> Session<'_, B> {
     }
 
     pub(super) async fn publications(&mut self, database: Arc<str>) -> Result<Vec<Publication>> {
-        let answers = self.ask_each(&[database], "SELECT bucketbound_publications()").await?;
+        let answers = self.ask_each(&[database], PUBLICATIONS).await?;
         decode_publications(&String::from_iter(answers.iter().flat_map(rows).map(|[text]| text)))
+    }
+
+    pub(super) async fn look_up(&mut self, Lookup { query, window }: Lookup) -> Result<Answer> {
+        self.backend.window(query, window, &self.cancel).await.map_err(lookup::explain)
+    }
+
+    /// What a consumer on `postgres` had asked for, by the publications of a past moment.
+    async fn publications_at(&mut self, moment: u64, encoder: &Encoder) -> Result<Vec<Publication>> {
+        let answer = self.look_up(Lookup::new(&self.own, moment, PUBLICATIONS)).await?;
+        Ok(encoder.wanted.among(&decode_publications(&String::from_iter(rows(&answer).map(|[text]| text)))?))
+    }
+
+    /// Cuts one of the fleet's windows short where its publications change, and has the encoder go by those that were in force.
+    /// Returns whether it had gone by others.
+    pub(super) async fn heed_past_publications(
+        &mut self,
+        encoder: &mut Encoder,
+        window: &mut Window,
+    ) -> Result<bool> {
+        let Some(first) = window.commits.iter().map(|it| it.stamp).min() else { return Ok(false) };
+        match window.commits.iter().filter(|it| republishes(it)).map(|it| it.stamp).min() {
+            // Nothing says whether its rows in other databases came before the change or after it.
+            Some(stamp) if stamp == first => {
+                window.end_by(first);
+                let both = [
+                    self.publications_at(first - 1, encoder).await?,
+                    self.publications_at(first, encoder).await?,
+                ];
+                return Ok(encoder.enforce(both.concat()));
+            }
+            Some(stamp) => window.end_by(stamp - 1),
+            None => {}
+        }
+        if encoder.wanted.goes_by_the_present() {
+            return Ok(false);
+        }
+        // A node of format 12 leaves no event, so its change is found by halving.
+        let in_force = self.publications_at(first, encoder).await?;
+        while let Some(last) = window.commits.iter().map(|it| it.stamp).max().filter(|&last| last > first)
+            && self.publications_at(last, encoder).await? != in_force
+        {
+            window.end_by(first.midpoint(last));
+        }
+        Ok(encoder.enforce(in_force))
     }
 
     /// For a statement that reads `pg_publication_tables` in `postgres`. It asks every database that is in a publication.
@@ -62,6 +110,11 @@ impl<B: Backend> Session<'_, B> {
     }
 }
 
+fn republishes(commit: &Commit) -> bool {
+    *commit.database == *ALWAYS_THERE
+        && records(&commit.rows).flatten().any(|record| Event::of(record) == Some(Event::Republished))
+}
+
 /// Adds a row of `pg_publication_tables` for each publication that has this row of [`TABLES`].
 fn list_table(
     publications: &[OfFleet],
@@ -71,8 +124,7 @@ fn list_table(
 ) -> Result<()> {
     let schema = Some(&*schema).filter(|schema| *schema != PUBLIC);
     let ancestors = Type::Array(&Type::Text).parse_text(&ancestors, &Default::default())?;
-    // Until then, no stream would send a partition.
-    let ancestors = ancestors.array().iter().map(Value::text).filter(|_| Lineage::is_recorded());
+    let ancestors = ancestors.array().iter().map(Value::text);
     let names = schema.is_none().then_some(&*table).into_iter().chain(ancestors);
     for it in publications.iter().filter(|it| it.has(database, names.clone())) {
         let schema = schema_in_feed(ALWAYS_THERE, database, schema);

@@ -17,6 +17,7 @@ use super::{Origin, Session, TEXT, transaction::Status};
 use crate::{
     Backend, Feed, Window,
     feed::{
+        PATIENCE,
         pgoutput::Encoder,
         slots::{Quiet, Slot},
     },
@@ -62,6 +63,7 @@ pub struct Stream {
     heard_at: Instant,
     spoke_at: Instant,
     looks_at: Instant,
+    failing_since: Option<Instant>,
     bypasses_row_security: bool,
     /// For the encoder.
     room: Room,
@@ -162,7 +164,8 @@ impl<B: Backend> Session<'_, B> {
     }
 
     async fn open_stream(&mut self, slot: &str, from: Lsn, options: &[(String, String)]) -> Result<Stream> {
-        let (mut encoder, mut slot) = (Encoder::new(&self.own, options)?, self.take_slot(slot, false).await?);
+        let (mut encoder, mut slot) =
+            (Encoder::new(&self.own, options, self.now() as u64)?, self.take_slot(slot, false).await?);
         let (confirmed, host) = (slot.listed.confirmed, &self.front.host);
         let asked = from.max(confirmed);
         let quiet = slot
@@ -195,6 +198,7 @@ impl<B: Backend> Session<'_, B> {
             heard_at: host.now(),
             spoke_at: host.now(),
             looks_at: host.now(),
+            failing_since: None,
             bypasses_row_security: false,
             room: Room::new(host, &self.front.transit, self.access.tenant().as_deref(), &self.own),
         })
@@ -222,12 +226,11 @@ impl<B: Backend> Session<'_, B> {
         }
         // A merchant's window is empty if its publication has been dropped, and the slot must not pass that in silence.
         if self.sees_schemas() || !window.commits.is_empty() {
-            match self.heed_publications(&mut stream.encoder).await {
-                Ok(false) => {}
-                Err(error) if !may_pass(&error) => {
-                    return Err(error);
-                }
-                _ => return Ok(false),
+            let encoder = &mut stream.encoder;
+            if self.heed_publications(encoder).await?
+                || !self.sees_schemas() && self.heed_past_publications(encoder, window).await?
+            {
+                return Ok(false);
             }
         }
         self.check_stream_rights(stream).await?;
@@ -296,11 +299,13 @@ impl<B: Backend> Session<'_, B> {
                 }
             };
             waits = true;
-            if !self.load_window(stream, &mut window).await? {
-                host.sleep(host::TICK).await;
+            let loaded = self.load_window(stream, &mut window).await;
+            if self.bear_with(stream, loaded).await? != Some(true) {
                 continue;
             }
             while stream.encoder.next_commit().is_some() {
+                let supplied = self.supply_encoder(stream).await;
+                self.bear_with(stream, supplied).await?;
                 self.await_turn().await;
                 self.spell_turn(stream)?;
                 self.attend(stream, link).await?;
@@ -315,6 +320,26 @@ impl<B: Backend> Session<'_, B> {
             stream.room.insist(stream.encoder.size_in_bytes());
             self.keep_alive(stream);
         }
+    }
+
+    /// `None`, after a pause, if the step is worth another try.
+    async fn bear_with<T>(&mut self, stream: &mut Stream, tried: Result<T>) -> Result<Option<T>> {
+        let (host, since) = (&self.front.host, stream.failing_since.take());
+        let since = since.unwrap_or(host.now());
+        match tried {
+            Err(error) if may_pass(&error) && host.now() - since < PATIENCE => {
+                stream.failing_since = Some(since);
+                host.sleep(host::TICK).await;
+                Ok(None)
+            }
+            tried => tried.map(Some),
+        }
+    }
+
+    /// Makes one lookup for it, if it lacks any.
+    async fn supply_encoder(&mut self, stream: &mut Stream) -> Result<()> {
+        let Some(lookup) = stream.encoder.lacks() else { return Ok(()) };
+        stream.encoder.supply(Box::pin(self.look_up(lookup)).await)
     }
 
     fn spell_turn(&mut self, stream: &mut Stream) -> Result<()> {
@@ -334,7 +359,7 @@ impl<B: Backend> Session<'_, B> {
                 parts.into_iter().for_each(|part| body.put_slice(part));
             });
         };
-        while budget > 0 && stream.encoder.next_commit().is_some() {
+        while budget > 0 && stream.encoder.next_commit().is_some() && stream.encoder.lacks().is_none() {
             stream.encoder.spell(&mut budget, stream.bypasses_row_security, &mut sink)?;
         }
         stream.sent = stream.sent.max(stream.last_end);
@@ -426,6 +451,35 @@ impl<B: Backend> Session<'_, B> {
         self.let_go_of_slot(&mut stream.slot).await.and(fetched)
     }
 
+    async fn fetch_transaction(
+        &mut self,
+        stream: &mut Stream,
+        rows: &mut Vec<Vec<Value>>,
+        budget: &mut usize,
+    ) -> Result<()> {
+        let mut sink = |at: Lsn, id: u32, parts: [&[u8]; 2]| {
+            // A table's description has no position of its own.
+            let at = rows
+                .last()
+                .filter(|_| at == Lsn(0))
+                .map_or_else(|| at.into(), |last: &Vec<Value>| last[0].clone());
+            rows.push(vec![at, i64::from(id).into(), Value::Bytes(parts.concat())]);
+        };
+        let commit = stream.encoder.next_commit();
+        while stream.encoder.next_commit() == commit {
+            while stream.encoder.lacks().is_some() {
+                self.supply_encoder(stream).await?;
+            }
+            stream.encoder.spell(budget, stream.bypasses_row_security, &mut sink)?;
+            if *budget == 0 {
+                let message = format!("one call may fetch {} MiB of changes", MAX_FETCHED_BYTES >> 20);
+                return Err(SqlError::new(SqlState::LIMIT_EXCEEDED, message)
+                    .with_hint("Ask for fewer, or use START_REPLICATION."));
+            }
+        }
+        Ok(())
+    }
+
     async fn fetch_up_to(
         &mut self,
         stream: &mut Stream,
@@ -443,19 +497,15 @@ impl<B: Backend> Session<'_, B> {
                 if up_to.is_some_and(|end| commit >= end) || most.is_some_and(|most| rows.len() >= most) {
                     return Ok(rows);
                 }
-                let mut sink = |at: Lsn, id: u32, parts: [&[u8]; 2]| {
-                    // A table's description has no position of its own.
-                    let at = rows
-                        .last()
-                        .filter(|_| at == Lsn(0))
-                        .map_or_else(|| at.into(), |last: &Vec<Value>| last[0].clone());
-                    rows.push(vec![at, i64::from(id).into(), Value::Bytes(parts.concat())]);
-                };
-                stream.encoder.spell(&mut budget, stream.bypasses_row_security, &mut sink)?;
-                if budget == 0 {
-                    let message = format!("one call may fetch {} MiB of changes", MAX_FETCHED_BYTES >> 20);
-                    return Err(SqlError::new(SqlState::LIMIT_EXCEEDED, message)
-                        .with_hint("Ask for fewer, or use START_REPLICATION."));
+                let earlier = rows.len();
+                match self.fetch_transaction(stream, &mut rows, &mut budget).await {
+                    Ok(()) => {}
+                    // Its consumer is told to pass this transaction, so it must have had those before.
+                    Err(error) if error.state == SqlState::CORRUPT && earlier > 0 => {
+                        rows.truncate(earlier);
+                        return Ok(rows);
+                    }
+                    Err(error) => return Err(error),
                 }
                 stream.from = commit.next();
             }

@@ -331,5 +331,5 @@ impl Feeder {
 /// Unlike fixing a moment, this does not count as a use, which would keep the shard open.
 fn has_not_changed(shard: &Shard, after: u64) -> bool {
     let state = shard.state.lock();
-    state.tenure == Tenure::Serving && state.history.tip_stamp().0 <= after
+    state.tenure == Tenure::Serving && !state.awaits_copy && state.history.tip_stamp().0 <= after
 }

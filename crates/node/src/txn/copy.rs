@@ -16,7 +16,7 @@ use front::Cancel;
 use host::Host;
 use pages::{Image, Pin};
 use protocol::{Gate, Log, ShardId, Ticket, Timestamp, Tip, keys};
-use sql::ALWAYS_THERE;
+use sql::{ALWAYS_THERE, feed::Event};
 
 use crate::{
     cluster::routes::Router,
@@ -147,7 +147,12 @@ impl Copies {
             let (staging, delta, mut image) =
                 (shard.staging.clone(), fork.into_delta(pin.clone()), tip.state.clone());
             let apply = move || staging.apply(&mut image, &delta).map(|()| Change::new(image, delta));
-            let change = self.host.offload(apply).await.map_err(|corrupt| unreadable(&template, corrupt))?;
+            let mut change =
+                self.host.offload(apply).await.map_err(|corrupt| unreadable(&template, corrupt))?;
+            // If a slot begins after this, it does so after our stamp too, or the writer refuses the round.
+            if change.round.insert(self.shared.engine.capture.round()).captures_all() {
+                change.delta.attach_rows(change.image.identity(), Event::Copied.alone()?);
+            }
             self.writer.append(shard, part, &tip, change, None, stamp)
         };
         let ticket = append.await.inspect_err(|_| self.release(shard, pin.clone()))?;

@@ -1,5 +1,6 @@
 //! What a replication slot may cost, show and keep.
 
+mod lives;
 mod membership;
 #[path = "../one_node/mod.rs"]
 mod one_node;
@@ -217,20 +218,18 @@ async fn fed_to_the_fleet(cluster: &Cluster, changes: &[&str]) -> String {
 }
 
 #[test]
-#[should_panic(expected = "the copy's rows are missed in silence")]
-fn known_bug_the_fleets_feed_says_nothing_of_a_copy() {
+fn the_fleets_feed_carries_the_rows_of_a_copy() {
     on_one_node(100 * SECOND, async |cluster| {
         let fed = fed_to_the_fleet(cluster, &["CREATE DATABASE m2 TEMPLATE mill"]).await;
-        assert_ne!(fed, "0", "the copy's rows are missed in silence");
+        assert_eq!(fed, "1", "the copy's rows are missed in silence");
     });
 }
 
 #[test]
-#[should_panic(expected = "a published commit was taken back")]
-fn known_bug_altering_the_fleets_publication_takes_back_earlier_commits() {
+fn altering_the_fleets_publication_takes_back_no_earlier_commit() {
     on_one_node(100 * SECOND, async |cluster| {
         let changes =
             ["INSERT INTO mill.balance VALUES (1)", "ALTER PUBLICATION feed SET (publish = 'delete')"];
-        assert_ne!(fed_to_the_fleet(cluster, &changes).await, "0", "a published commit was taken back");
+        assert_eq!(fed_to_the_fleet(cluster, &changes).await, "1", "a published commit was taken back");
     });
 }

@@ -13,7 +13,7 @@ use crate::{
     ALWAYS_THERE,
     bind::finish,
     catalog::{Id, Relation},
-    feed::{Lineage, Published},
+    feed::{Event, Lineage, Published},
     namespace::SYSTEM_SCHEMAS,
     run::Inputs,
     sqlite::layout,
@@ -45,6 +45,9 @@ impl Definer<'_> {
                 return Ok(());
             }
         };
+        if self.runner.connection.context().database == ALWAYS_THERE {
+            self.publish_event(Event::Republished)?;
+        }
         match change {
             Change::Drop { if_exists: _ } => return Ok(()),
             Change::Create(members, parameters) => {
@@ -204,6 +207,18 @@ impl Definer<'_> {
             ),
             None => Ok(()),
         }
+    }
+
+    fn publish_event(&self, event: Event) -> Result<()> {
+        if self.catalog.captures_all {
+            event.note(&mut self.runner.connection.context().owed.rows)?;
+        }
+        Ok(())
+    }
+
+    /// For a table that is being attached or detached.
+    pub(super) fn publish_new_ancestors(&self) -> Result<()> {
+        if Lineage::is_recorded() { Ok(()) } else { self.publish_event(Event::Repartitioned) }
     }
 
     pub(super) fn publish_truncation(&self, id: Id, restarts: bool, cascades: bool) -> Result<()> {

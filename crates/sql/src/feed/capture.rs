@@ -84,7 +84,7 @@ impl Captured {
         closed.chain([Bytes::copy_from_slice(&self.open_block)]).collect()
     }
 
-    fn add(&mut self, kind: u8, table: Id, write: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
+    pub(super) fn add(&mut self, kind: u8, table: Id, write: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
         let (block, start) = (&mut self.open_block, self.closed_bytes);
         let at = block.len();
         block.reserve(if at == 0 { USUAL_BYTES } else { 0 });
@@ -132,9 +132,22 @@ pub struct Published {
 
 impl Published {
     pub fn of(catalog: &Catalog, table: &Table) -> Option<Box<Self>> {
+        Self::new(catalog, table, catalog.captures_all)
+    }
+
+    /// The records that describe each table whose rows the fleet's feed can carry.
+    pub fn describe_all(catalog: &Catalog) -> Result<Vec<u8>> {
+        let mut captured = Captured::default();
+        for table in catalog.tables.iter().filter(|table| !table.is_partitioned()) {
+            Self::new(catalog, table, true).map_or(Ok(()), |it| it.describe(&mut captured, true))?;
+        }
+        Ok(captured.pieces().concat())
+    }
+
+    fn new(catalog: &Catalog, table: &Table, captures_all: bool) -> Option<Box<Self>> {
         let (ids, publications): (Vec<_>, Vec<_>) =
             catalog.publications_of(table).map(|it| (it.id, (it.name.clone(), it.operations))).unzip();
-        if publications.is_empty() && !(catalog.captures_all && catalog.is_publishable(table)) {
+        if publications.is_empty() && !(captures_all && catalog.is_publishable(table)) {
             return None;
         }
         let key = table.replica_key().and_then(Index::columns);
@@ -143,7 +156,7 @@ impl Published {
         let is_generated = |at: &usize| matches!(table.columns[*at].fill, Fill::Generated(_));
         let key = key.filter(|key| !key.iter().any(is_generated));
         // Only the fleet publishes the old rows of a table that has no identity.
-        let key = key.or((lacks_identity && !catalog.captures_all).then(Vec::new));
+        let key = key.or((lacks_identity && !captures_all).then(Vec::new));
         let is_key = |at| key.as_ref().is_none_or(|key| key.contains(&at));
         let columns = || table.live_columns().filter(|(at, _)| !is_generated(at));
         let describe = |(at, it): (usize, &catalog::Column)| DescribedColumn {
@@ -171,6 +184,7 @@ impl Published {
             columns: columns().map(describe).collect(),
             publications,
             lineage,
+            lacks_lineage: false,
         };
         let lineage = postcard::to_stdvec(&described.lineage).expect("plain data serializes");
         let description = postcard::to_stdvec(&described).expect("plain data serializes");
@@ -241,14 +255,18 @@ impl Published {
         if !captured.described.iter().rev().any(|last| *last == (self.id, self.digest)) {
             captured.described.retain(|(table, _)| *table != self.id);
             captured.described.push((self.id, self.digest));
-            captured.add(DESCRIPTION, self.id, |body| {
-                body.extend(&self.description);
-                if Lineage::is_recorded() {
-                    body.extend(&self.lineage);
-                }
-            })?;
+            self.describe(captured, Lineage::is_recorded())?;
         }
         captured.add(Record::kind(operation), self.id, write)
+    }
+
+    fn describe(&self, captured: &mut Captured, with_lineage: bool) -> Result<()> {
+        captured.add(DESCRIPTION, self.id, |body| {
+            body.extend(&self.description);
+            if with_lineage {
+                body.extend(&self.lineage);
+            }
+        })
     }
 
     /// Values are spelt in the one way that means the same under any settings.

@@ -2,6 +2,7 @@
 
 mod capture;
 mod command;
+mod event;
 mod lsn;
 mod record;
 mod slot;
@@ -10,6 +11,8 @@ pub(crate) use capture::Published;
 pub use capture::{Captured, Round, Switch};
 pub use catalog::publication::{OfFleet, Operation, Operations, Patterns, Publication};
 pub use command::{ReplicationCommand, Snapshot};
+pub use event::Event;
+pub(crate) use event::past_a_drop;
 pub use lsn::Lsn;
 pub use record::{Described, DescribedColumn, Lineage, Record, records};
 pub use slot::{ListedSlot, SlotCall, Slots, decode_publications};

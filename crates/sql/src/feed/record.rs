@@ -21,7 +21,7 @@ pub(super) const DESCRIPTION: u8 = b'R';
 const KINDS: [u8; 4] = *b"IUDT";
 
 /// A table as it was when its rows changed.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Described {
     /// Unless it is `public`.
     pub schema: Option<String>,
@@ -35,6 +35,8 @@ pub struct Described {
     /// It is stored after the rest, from format 13 on.
     #[serde(skip)]
     pub lineage: Lineage,
+    #[serde(skip)]
+    pub lacks_lineage: bool,
 }
 
 /// What a reader needs to know a table and its publications by other names than they then had, and to see that it was altered.
@@ -68,6 +70,7 @@ pub struct DescribedColumn {
 impl Described {
     pub fn decode(body: &[u8]) -> Result<Self> {
         let (mut described, rest) = postcard::take_from_bytes::<Self>(body).map_err(|_| damaged())?;
+        described.lacks_lineage = rest.is_empty();
         if !rest.is_empty() {
             described.lineage = postcard::from_bytes(rest).map_err(|_| damaged())?;
         }

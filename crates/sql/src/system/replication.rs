@@ -151,6 +151,9 @@ pub const BUILTINS: &[Builtin] = &[
     define("bucketbound_publications", &[], Bytea, |context, _| {
         Ok(Value::Bytes(postcard::to_stdvec(&context.catalog.publications).expect("plain data serializes")))
     }),
+    define("bucketbound_tables", &[], Bytea, |context, _| {
+        crate::feed::Published::describe_all(&context.catalog).map(Value::Bytes)
+    }),
 ];
 
 fn members(context: &Context) -> impl Iterator<Item = (catalog::Id, catalog::Id)> {

@@ -1,0 +1,66 @@
+//! What happens to a whole database, and changes what its consumers must be sent though it changes no row.
+//!
+//! Only the fact is logged. A reader looks up the rest in the database's past, so a copy and a drop take no longer for the feed.
+//! An event is stored as the description of a table that cannot exist, which a node that does not know of it passes over.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use catalog::Id;
+use pages::Image;
+use values::Result;
+
+use super::{Captured, Described, Record, record::DESCRIPTION};
+use crate::Owed;
+
+const NO_TABLE: Id = 0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// It has begun with the rows of its template.
+    Copied,
+    Dropped,
+    /// It has been dropped, and its past cannot be read.
+    DroppedDamaged,
+    /// A publication of the fleet has been made, altered or dropped.
+    Republished,
+    /// A table's ancestors have changed, while [lineages](super::Lineage) are not recorded.
+    Repartitioned,
+}
+
+impl Event {
+    const ALL: [Self; 5] =
+        [Self::Copied, Self::Dropped, Self::DroppedDamaged, Self::Republished, Self::Repartitioned];
+
+    fn name(self) -> &'static str {
+        ["copied", "dropped", "dropped damaged", "republished", "repartitioned"][self as usize]
+    }
+
+    pub fn of(record: Record) -> Option<Self> {
+        let described = (record.table == NO_TABLE).then(|| Described::decode(record.body))?.ok()?;
+        Self::ALL.into_iter().find(|it| it.name() == described.name)
+    }
+
+    pub(crate) fn note(self, captured: &mut Option<Captured>) -> Result<()> {
+        let described = Described { name: self.name().into(), ..Described::default() };
+        let description = postcard::to_stdvec(&described).expect("plain data serializes");
+        captured.get_or_insert_default().add(DESCRIPTION, NO_TABLE, |body| body.extend(description))
+    }
+
+    /// The rows of a commit that has nothing else.
+    pub fn alone(self) -> Result<Vec<Bytes>> {
+        let mut captured = None;
+        self.note(&mut captured)?;
+        Ok(captured.unwrap_or_default().pieces())
+    }
+}
+
+/// The image `after` a statement that may have dropped the database, with what its transaction had captured `before` that.
+pub(crate) fn past_a_drop(before: &Image, after: Image) -> Result<Image> {
+    if before.is_empty() || !after.is_empty() {
+        return Ok(after);
+    }
+    let mut rows = Owed::of(before).and_then(|owed| owed.rows.clone());
+    if crate::is_condemned(before) { Event::DroppedDamaged } else { Event::Dropped }.note(&mut rows)?;
+    Ok(after.with_note(Some(Arc::new(Owed { rows, ..Owed::default() }))))
+}
