@@ -129,6 +129,7 @@ impl Trial {
         run
     }
 
+    #[cfg_attr(not(debug_assertions), expect(unused_variables))]
     fn note_peak(&mut self, limit: usize, text: &str) {
         #[cfg(debug_assertions)]
         self.peaks.push((account::peak_bytes() * 100 / limit, abridged(text)));
