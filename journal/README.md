@@ -210,7 +210,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [The clock stops while the bucket refuses every LIST](bug-the-clock-stops-while-listings-fail.md) | open |
 | history | [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md) | open |
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
-| sql | [A deferred trigger misses a later SET](bug-a-deferred-trigger-misses-a-later-setting.md) | open |
 | sql | [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md) | open |
 | sql | [A row trigger limits the size of a lone COPY](bug-a-row-trigger-limits-a-lone-copy.md) | open |
 | sql | [A table called `values` or `local` takes no INSERT](bug-keywords-are-misread-as-names-of-tables.md) | open |
@@ -353,6 +352,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A cursor that took advisory locks ended early](bug-a-cursor-with-advisory-locks-ended-early.md) | fixed |
 | sql | [A deferrable arbiter failed rows that never got to it](bug-a-deferrable-arbiter-failed-too-early.md) | fixed |
 | sql | [A deferred foreign key locked its parent early](bug-a-deferred-key-locked-its-parent-early.md) | fixed |
+| sql | [A deferred trigger missed a later SET](bug-a-deferred-trigger-misses-a-later-setting.md) | fixed |
 | sql | [From `postgres`, asyncpg's lookup of an array's type was refused](bug-a-drivers-lookup-of-types-was-refused.md) | fixed |
 | sql | [A constant that fails did not stop a write, if it was in a subquery](bug-a-failing-constant-did-not-stop-a-write.md) | fixed |
 | sql | [A subquery gave a row although its HAVING was false](bug-a-false-having-gave-a-row.md) | fixed |

@@ -272,6 +272,7 @@ fn run_stretch(
         let ordinary;
         (ordinary, rest) = rest.split_at(end.unwrap_or(rest.len()));
         let last = ends_transaction && rest.is_empty();
+        let late = rest.first().filter(|statement| statement.brings_late_settings());
         let management = rest
             .split_off_first()
             .map(|statement| check(statement).and_then(|()| Management::parse(statement)));
@@ -297,6 +298,9 @@ fn run_stretch(
                 Ok(after) => (holds_objects, image) = after,
                 Err(error) => return Ok(Err(error)),
             }
+        }
+        if let Some(late) = late {
+            image = crate::Owed::take_late_settings(image, late, output.answers.last());
         }
         let Some(management) = management else { return Ok(Ok(image)) };
         let managed = management.and_then(|management| {

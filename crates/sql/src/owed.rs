@@ -8,8 +8,8 @@ use std::sync::Arc;
 use pages::Image;
 
 use crate::{
-    Arguments, Notifications, Statement,
-    asking::{Attention, Sender, Wants},
+    Answer, Arguments, Notifications, Settings, Statement,
+    asking::{Attention, Client, Sender, Wants},
     feed::Captured,
     steering::Setting,
 };
@@ -21,6 +21,25 @@ impl Statement {
     pub(crate) fn is_by_commit(&self) -> bool {
         *self.template == *FIRING
     }
+
+    /// Brings the settings that hold at COMMIT, for deferred triggers. It is a probe, so it cannot fail. With [`Attention::Last`],
+    /// the session has yet to hear what the statement before it sets.
+    pub fn late_settings(settings: Option<Arc<Settings>>, client: Arc<Client>) -> Self {
+        Self { settings, sender: Sender { client: Some(client), ..Sender::default() }, ..Self::probe() }
+    }
+
+    pub(crate) fn brings_late_settings(&self) -> bool {
+        self.sender.client.is_some() && *self.template == *crate::database::PROBE
+    }
+}
+
+impl Settings {
+    /// These, with all that a client sets for stored code taken from later ones.
+    pub fn changed_to(&self, later: &Self) -> Self {
+        let Self { time_zone, date_order, iso_intervals, search_path, own, wants_every_row, .. } =
+            later.clone();
+        Self { time_zone, date_order, iso_intervals, search_path, own, wants_every_row, ..self.clone() }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -28,7 +47,7 @@ pub struct Owed {
     pub notifications: Option<Notifications>,
     /// For the change feed. Its committer logs them with its delta.
     pub rows: Option<Captured>,
-    /// The last statement that has deferred a trigger. COMMIT brings no rights, settings or time for one to run with.
+    /// The last statement that has deferred a trigger. COMMIT brings no rights or time for one to run with.
     pub(crate) deferred_by: Option<Arc<Statement>>,
     /// What stored code has set since that statement began.
     pub(crate) set_since: Vec<Setting>,
@@ -64,6 +83,28 @@ impl Owed {
             self.set_since.retain(|old| settings.iter().all(|new| new.name != old.name));
             self.set_since.extend_from_slice(settings);
         }
+    }
+
+    /// Takes on [`Statement::late_settings`]. `previous` answered the statement before that one.
+    pub(crate) fn take_late_settings(image: Image, late: &Statement, previous: Option<&Answer>) -> Image {
+        let Some(mut owed) = Self::of(&image).filter(|owed| owed.deferred_by.is_some()).cloned() else {
+            return image;
+        };
+        if let Some(deferring) = owed.deferred_by.as_mut().map(Arc::make_mut) {
+            let [old, new] = [&deferring.settings, &late.settings].map(|it| it.clone().unwrap_or_default());
+            deferring.settings = Some(old.changed_to(&new).into());
+            if let (Some(old), Some(new)) = (&mut deferring.naming.session, &late.naming.session) {
+                old.settings.clone_from(&new.settings);
+            }
+            if let (Some(old), Some(new)) = (&mut deferring.sender.client, &late.sender.client) {
+                *old =
+                    Client { application: new.application.clone(), query: old.query.clone(), ..**old }.into();
+            }
+        }
+        let unheard = previous.filter(|_| late.sender.attention == Attention::Last);
+        owed.set_since =
+            unheard.and_then(|it| it.sequel.as_ref()).map(|it| it.settings.clone()).unwrap_or_default();
+        owed.put_on(image)
     }
 
     /// What a statement lacks of the settings. Only one that no session has sent lacks any.

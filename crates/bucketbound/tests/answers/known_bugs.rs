@@ -32,21 +32,6 @@ async fn known_bug_an_after_trigger_limits_the_size_of_a_lone_copy() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "TABLE log")]
-async fn known_bug_a_deferred_trigger_misses_a_later_setting() {
-    differs(
-        "CREATE TABLE t (n int); CREATE TABLE log (actor text)\n\
-         CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO log VALUES (current_setting('app.actor')); RETURN NULL; END $$\n\
-         CREATE CONSTRAINT TRIGGER note AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()\n\
-         BEGIN; SET LOCAL app.actor = 'ann'; INSERT INTO t VALUES (1)\n\
-         SET LOCAL app.actor = 'bob'\n\
-         COMMIT\n\
-         TABLE log",
-    )
-    .await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "INSERT INTO local")]
 async fn known_bug_a_table_with_a_keyword_for_its_name_takes_no_insert() {
     differs("CREATE TABLE local (n int)\nINSERT INTO local VALUES (1)").await;

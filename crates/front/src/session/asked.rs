@@ -76,13 +76,13 @@ impl<B: Backend> Session<'_, B> {
                 true => whole.map(|it| &it.0),
                 false => Some(&query.template).filter(|it| it.len() <= most),
             };
-            statement.sender.client = Some(Arc::new(Client {
-                process: self.seat.process,
-                address: self.seat.line.address,
-                application: self.settings.current.application_name().into(),
-                query: text.cloned(),
-            }));
+            statement.sender.client = Some(self.client(text.cloned()));
         }
+    }
+
+    pub(super) fn client(&self, query: Option<Arc<str>>) -> Arc<Client> {
+        let application = self.settings.current.application_name().into();
+        Arc::new(Client { process: self.seat.process, address: self.seat.line.address, application, query })
     }
 
     /// Gives a statement what its template has asked for before. Returns whether its answer must be awaited.

@@ -25,6 +25,7 @@ mod express;
 mod extended;
 mod fairness;
 mod grantees;
+mod late_settings;
 mod left_open;
 mod listening;
 mod local;

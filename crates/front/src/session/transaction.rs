@@ -21,7 +21,9 @@ use sql::{
 use values::{Result, SqlError, SqlState, fail};
 
 use super::{
-    Origin, Session, modes,
+    Origin, Session,
+    late_settings::Written,
+    modes,
     pending::{Allowance, Batch, Pending, looks_back, sets_sequence},
     portal::State,
     prepared::Prepared,
@@ -65,6 +67,7 @@ pub struct Block<T> {
     /// How many of those run on its snapshot, and so may have seen its `now()`.
     pub queries: usize,
     pub has_written: bool,
+    pub written: Written,
     /// It has written while foreign keys were ignored.
     pub has_written_unchecked: bool,
     /// From `postgres`, it has read the catalogs of another database.
@@ -113,6 +116,7 @@ impl<T> Default for Block<T> {
             statements: 0,
             queries: 0,
             has_written: false,
+            written: Written::default(),
             has_written_unchecked: false,
             has_read_other_catalogs: false,
             took_temporary_hold: false,
@@ -145,6 +149,7 @@ impl<T> Block<T> {
             status: self.status.clone(),
             interactive: None,
             changes: self.changes.clone(),
+            written: self.written.clone(),
             fresh_starts: self.fresh_starts.clone(),
             guesses: self.guesses.clone(),
             savepoint: None,
@@ -296,6 +301,9 @@ impl<B: Backend> Session<'_, B> {
         {
             only.statement.let_pause();
         }
+        if ending == Ending::Commit {
+            self.add_late_settings(&mut statements);
+        }
         statements.extend(check.clone());
         let spare = (may_define && !sets_sequence).then(|| statements.clone());
         let mut outcome = if let Some(launched) = self.launched.take() {
@@ -429,6 +437,7 @@ impl<B: Backend> Session<'_, B> {
         if sets_sequence(&statements) {
             self.spend_checkpoint();
         }
+        self.add_late_settings(&mut statements);
         statements.extend(check);
         self.detach_cursors();
         let transaction = self.block.interactive.take().expect("something has run");
