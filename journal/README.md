@@ -212,7 +212,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
 | sql | [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md) | open |
 | sql | [A row trigger limits the size of a lone COPY](bug-a-row-trigger-limits-a-lone-copy.md) | open |
-| sql | [A table called `values` or `local` takes no INSERT](bug-keywords-are-misread-as-names-of-tables.md) | open |
 | sql | [Without a primary key, locks through a partition and its parent do not meet](bug-locks-through-a-partition-miss-its-parents.md) | open |
 | sql | [Small differences that give no error](bug-small-differences-that-give-no-error.md) | open |
 | sql | [Two locks are accepted and exclude nobody](bug-two-locks-exclude-nobody.md) | open |
@@ -399,6 +398,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [Every check of a balance came before any debit](bug-every-check-came-before-any-debit.md) | fixed |
 | sql | [FOR UPDATE locked nothing through a view, or beside one](bug-for-update-locked-nothing-beside-a-view.md) | fixed |
 | sql | [A prepared statement failed in every database whose types differed from its first](bug-guessed-types-in-another-database.md) | fixed |
+| sql | [A table called `values` or `local` takes no INSERT](bug-keywords-are-misread-as-names-of-tables.md) | fixed |
 | sql | [`lag` failed on a row that it never reached](bug-lag-worked-out-a-row-that-it-never-reached.md) | fixed |
 | sql | [A logarithm panicked after its statement was stopped](bug-logarithm-after-a-stop.md) | fixed |
 | sql | [A transaction that read a sequence and drew from it got 40001 at every try](bug-lone-transaction-conflicts-with-its-sequence.md) | fixed |
@@ -406,6 +406,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [Two new columns drew from one sequence in the wrong order](bug-new-columns-drew-one-after-another.md) | fixed |
 | sql | [The new rows of two transactions shared a lock](bug-new-rows-shared-a-lock.md) | fixed |
 | sql | [A transaction that made a sequence and drew from it conflicted with every other definition](bug-new-sequence-conflicts-with-any-definition.md) | fixed |
+| sql | [Definitions on partitions passed that PostgreSQL refuses](bug-only-reached-the-partitions.md) | fixed |
 | sql | [Our own dumps did not restore](bug-our-own-dumps-did-not-restore.md) | fixed |
 | sql | [A sequence gave a value twice after a payment aborted](bug-overlay-outlives-its-era.md) | fixed |
 | sql | [A session could not name its own temporary schema, and tripped over those of others](bug-own-temporary-schema-was-a-database.md) | fixed |
@@ -505,8 +506,10 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [A command could crash as it ended](bug-a-command-crashed-as-it-ended.md) | fixed |
 | operations | [A hung cache disk kept a node from starting](bug-a-hung-disk-kept-a-node-from-starting.md) | fixed |
 | operations | [`migrate` could build a large index and leave no line in the ledger](bug-a-large-migration-left-no-line.md) | fixed |
+| operations | [A remark in a Down half began an Up half](bug-a-remark-in-a-down-half-began-an-up-half.md) | fixed |
 | operations | [The billing example reported "insufficient funds" for an invoice that was then paid](bug-billing-example-forgets-a-doubt.md) | fixed |
 | operations | [One damaged database stopped `query`, `migrate` and `backup` for every merchant](bug-damaged-database-stops-the-tools.md) | fixed |
+| operations | [`import` left a function's path behind, and refreshed views in UTC](bug-import-changed-a-path-and-a-zone.md) | fixed |
 | operations | [`import --follow` cut over after an alteration that changed rows](bug-import-cut-over-after-an-alteration.md) | fixed |
 | operations | [`import --follow` cut over without a late commit](bug-import-cut-over-without-a-late-commit.md) | fixed |
 | operations | [`import` lost a partition that was in another schema](bug-import-lost-a-partition-in-another-schema.md) | fixed |

@@ -14,7 +14,8 @@ the other SET clauses, with its own counter (`own_paths`) and its own branches i
 It is looked up after `SECURITY DEFINER` has changed the user, for the sake of `"$user"`. The caller's is found again only once the user has changed back, which an independent test of the first fix showed to matter. A missing schema is now accepted, as in PostgreSQL.
 A call of such a function now splits a short string and walks the list of schemas. No other statement does more work.
 
-A function of one query is pasted into its caller's, so what it called in turn ran on the session's path. An independent test of the fix, run by a model, found that. Such a function is now called if it has a path and names other code.
+A function of one query is pasted into its caller's, so what it called in turn ran on the session's path. An independent test of the fix, run by a model, found that. We first had every such function called if it named other code.
+The next independent test found that this refused it in `GROUP BY`, in windows and beside `ORDER BY`, since a call is volatile unless declared otherwise. It is now pasted first, and called only if that met interpreted code without a path of its own.
 
 **Functions that are already stored** have lost the place of `pg_temp`, so we had to choose:
 

@@ -8,8 +8,6 @@ Found by an independent test of a3d88760, run by a model.
 
 **Cause.** Each AFTER event waits in memory with its whole row, in `run/trigger.rs`. And a handler's savepoint keeps the run's pages from being spilt.
 
-A later independent test found that a default which calls a `STABLE` function about halves what a COPY can load, even if it reads no table: 40 MB get 53200 on a node of 256 MiB. That came with 9696b53b, which joins the pieces so that the function sees none of the load. It could be kept to functions that read tables.
-
 **What is left to try.** No fix has been tried. The events could wait in SQLite, as deferred ones do.
 
 **Test.** `known_bug_an_after_trigger_limits_the_size_of_a_lone_copy`.

@@ -6,7 +6,6 @@ Each was listed as a difference or a limit. An independent reading of a3d88760, 
 
 | What | The account | Test |
 |---|---|---|
-| Definitions on partitions pass that PostgreSQL refuses, and later answers differ | [Reading the regression scripts](reading-the-regression-scripts.md) | `known_bug_a_definition_on_partitions_passes_that_postgres_refuses` |
 | Rare regular expressions match differently | [A second look at answers](a-second-look-at-answers.md) | None |
 | Two merchants' ranges of oids can overlap | [The oid of a type](bug-the-oid-of-a-type-was-read-in-another-merchant.md) | None |
 | Two transactions can share a `txid_current()` | It is made of the time and 11 bits of the session's process | None |

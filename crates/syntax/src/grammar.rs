@@ -113,7 +113,9 @@ pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
         {
             star.token = Token::make_word("*", Some(EXPRESSION_QUOTE));
         }
-        let is_name = is_only_a_name(&tokens[at..]);
+        let is_name = is_only_a_name(&tokens[at..])
+            || at > 1 && starts_with(&tokens[at - 2..], "INSERT INTO")
+            || at > 0 && starts_with(&tokens[at - 1..], "UPDATE REPLACE");
         let Token::Word(word) = &mut tokens[at].token else { continue };
         if is_name {
             word.keyword = Keyword::NoKeyword;
@@ -303,6 +305,21 @@ pub fn conflict_key(name: &Ident) -> Result<Expr> {
     }
 }
 
+/// In FROM, the parser takes these for the names of tables. To PostgreSQL each is a function that gives one row.
+pub fn check_not_a_value(source: &sqlparser::ast::ObjectName) -> Result<()> {
+    const VALUES: &str = "current_catalog current_date current_role current_schema current_time current_timestamp \
+        current_user localtime localtimestamp session_user user";
+    let [only] = &source.0[..] else { return Ok(()) };
+    let bare = only.as_ident().filter(|it| it.quote_style.is_none());
+    match VALUES.split(' ').find(|word| bare.is_some_and(|it| it.value.eq_ignore_ascii_case(word))) {
+        Some(word) => Err(SqlError::unsupported(
+            format_args!("{word} in FROM"),
+            "Put it in the select list. If you mean a table, put its name in double quotes.",
+        )),
+        None => Ok(()),
+    }
+}
+
 /// Whether the first token is a plausible name that the parser would take for its keyword.
 fn is_only_a_name(tokens: &[TokenWithSpan]) -> bool {
     use Keyword::*;
@@ -310,7 +327,7 @@ fn is_only_a_name(tokens: &[TokenWithSpan]) -> bool {
     match (word.keyword, tokens.get(1).map(|next| &next.token)) {
         (TOP | GLOBAL, _) | (_, Some(Token::RArrow | Token::Assignment)) => true,
         (_, Some(Token::LParen)) => false,
-        (TRIM | CUBE | ROLLUP, _) => true,
+        (TRIM | CUBE | ROLLUP | UNNEST, _) => true,
         (INTERVAL, Some(Token::Word(next))) => {
             !matches!(next.keyword, YEAR | MONTH | DAY | HOUR | MINUTE | SECOND)
         }

@@ -143,7 +143,7 @@ impl Load<'_> {
             for transaction in &definitions.after_rows {
                 target.run(&transaction.join(";")).await.context("cannot add its indexes and constraints")?;
             }
-            for refresh in &definitions.refreshes {
+            for refresh in &self.tenant.refreshes() {
                 target.run(refresh).await.with_context(|| refresh.clone())?;
             }
             Ok(())

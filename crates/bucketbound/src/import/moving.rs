@@ -105,6 +105,20 @@ impl Mover<'_> {
         Some(escape_literal(&format!("public{}", &text[name.tokens[0].end..])))
     }
 
+    /// For an entry of `SET search_path`, or the list that `set_config` is given.
+    fn in_path_that_code_sets(&self, code: &Statement, at: usize) -> Option<String> {
+        let is_path = |at| string(code, at).is_some_and(|it| it.eq_ignore_ascii_case("search_path"));
+        if at >= 4 && code.has_at(at - 4, "set_config") && is_path(at - 2) {
+            let text = string(code, at)?;
+            let list = lex(&text)?;
+            let moved =
+                rewrite(&list, |at| Ok(list.name(at).filter(|it| it == self.schema).map(|_| PUBLIC.into())));
+            return moved.ok().filter(|it| it != list.sql()).map(|it| escape_literal(&it));
+        }
+        let entry = string(code, at).or_else(|| code.name(at).map(Cow::into_owned))?;
+        (entry == self.schema && is_in_search_path(code, at)).then(|| PUBLIC.into())
+    }
+
     /// The new body in quotes, if it has changed. One in a language that we cannot read is left for the cluster to refuse.
     fn body(
         &self,
@@ -139,7 +153,7 @@ impl Mover<'_> {
             if let Some(name) = self.needed_in_public(&code, at, true) {
                 return Err(format!("its body needs public.{name}, which is in another schema"));
             }
-            let moved = self.token(&code, at);
+            let moved = self.token(&code, at).or_else(|| self.in_path_that_code_sets(&code, at));
             let given = string(&code, at).filter(|_| stands_for_name(&code, at));
             let given = given
                 .as_deref()
@@ -223,8 +237,12 @@ fn stands_for_name(code: &Statement, at: usize) -> bool {
 }
 
 fn is_in_search_path(code: &Statement, at: usize) -> bool {
-    let before_list = (1..at).rfind(|&at| !matches!(code.kind(at), Some(Kind::String | Kind::Comma)));
-    before_list.is_some_and(|at| code.has_at(at - 1, "search_path to"))
+    let before_list = (1..at).rev().step_by(2).find(|&at| code.kind(at) != Some(Kind::Comma));
+    before_list.is_some_and(|at| {
+        code.has_at(at - 1, "search_path")
+            && (code.has_at(at, "to") || code.tokens[at].text(code.text) == "=")
+            && code.has_at(at.saturating_sub(2), "set") | code.has_at(at.saturating_sub(3), "set")
+    })
 }
 
 #[cfg(test)]
@@ -247,6 +265,8 @@ mod tests {
         for case in [
             "CREATE TABLE @.t (shop text DEFAULT 'shop.t', n int DEFAULT nextval('@.s'::regclass), k @.kind)",
             "ALTER TABLE @.t ALTER n SET DEFAULT nextval(('@.s'::text)::regclass)",
+            "CREATE FUNCTION @.f() AS 'BEGIN SET LOCAL search_path = @, pg_temp; SET search_path TO pg_temp, @; END'",
+            "CREATE FUNCTION @.f() AS 'SELECT set_config(''search_path'', ''@, x'', true), set_config(''a.b'', ''shop'', true)'",
             "CREATE VIEW @.t AS SELECT shop.id, x.shop.id FROM @.shop",
             "COMMENT ON TABLE @.t IS 'shop.t, and not public.s'",
             "CREATE FUNCTION @.f() SET search_path TO '@', 'public' AS $$ SELECT 'public', 'public.side' FROM s $$",

@@ -28,6 +28,8 @@ pub struct Tenant {
     /// Only if it is to be followed.
     pub shapes: Shapes,
     filled_views: Vec<Relation>,
+    /// The source's, in which those are refreshed.
+    time_zone: String,
     pub definitions: Definitions,
     /// Those that the source alone shows.
     pub refusals: Vec<String>,
@@ -37,10 +39,16 @@ pub struct Tenant {
 
 impl Tenant {
     fn new(name: &str, snapshot: &Snapshot) -> Self {
-        let Snapshot { origin, collation, .. } = snapshot;
+        let Snapshot { origin, collation, time_zone, .. } = snapshot;
         let sorts_alike = matches!(collation.split('.').next(), Some("C" | "POSIX"));
         let note = (!sorts_alike).then(|| format!("text will sort as in collation C, and not {collation}"));
-        Self { name: name.into(), origin: origin.clone(), notes: Vec::from_iter(note), ..Self::default() }
+        Self {
+            name: name.into(),
+            origin: origin.clone(),
+            time_zone: time_zone.clone(),
+            notes: Vec::from_iter(note),
+            ..Self::default()
+        }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -91,6 +99,12 @@ impl Tenant {
         {
             self.definitions.refreshes.push(format!("REFRESH MATERIALIZED VIEW {}", view.in_cluster()));
         }
+    }
+
+    pub fn refreshes(&self) -> Vec<String> {
+        let zone = postgres_protocol::escape::escape_literal(&self.time_zone);
+        let in_zone = |sql| format!("SET TimeZone = {zone}; {sql}; SET TimeZone = 'UTC'");
+        self.definitions.refreshes.iter().map(in_zone).collect()
     }
 
     fn define_moved(&mut self, statement: &Statement, names: &Names, follows_rows: bool) {

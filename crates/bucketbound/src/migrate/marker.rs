@@ -79,7 +79,7 @@ fn exact(comment: &str) -> Option<(Tool, Half)> {
         ["create", "above", "/", "drop", "below"] => (Tool::Tern, Half::Down),
         ["//@undo"] | ["//", "@undo"] => (Tool::MyBatis, Half::Down),
         // A sentence that begins so is more likely prose than a marker.
-        ["down", "migration" | "migrations", next, ..] if next.starts_with(char::is_alphabetic) => {
+        ["up" | "down", "migration" | "migrations", next, ..] if next.starts_with(char::is_alphabetic) => {
             return None;
         }
         [word, next, ..] if next.starts_with("migration") => (Tool::NodePgMigrate, half(word)?),

@@ -58,6 +58,15 @@ impl Script {
                     .map_or(text.len(), |it| it.place.start)
             };
             match *marker {
+                // A tool whose markers can be prose has only one Up, so this may well be a remark in the undoing.
+                Some(marker)
+                    if half == Some(Half::Down)
+                        && !marker.is_signed
+                        && is_up(directive)
+                        && directives[..at].iter().any(is_up) =>
+                {
+                    doubt = doubt.or(Some(place))
+                }
                 Some(marker) if tool.is_some() && marker.tool == tool => {
                     if marker.half == Half::Up && half.is_none() && has_run {
                         return refuse(
@@ -234,7 +243,8 @@ mod tests {
         ("", "---- create above / drop below ----"),
     ];
     /// They must not stop a file.
-    const PROSE: [&str; 12] = [
+    const PROSE: [&str; 13] = [
+        "-- Up migration moved the rows here",
         "-- Upgrade",
         "-- ROLLBACK;",
         "--rollback DROP TABLE t;",
@@ -343,6 +353,11 @@ mod tests {
             (
                 "-- +goose Up\nSELECT 1;\n-- Undo changes\nDROP TABLE t;",
                 "line 3: -- Undo changes: it seems to",
+            ),
+            ("-- Up\nSELECT 1;\n-- Down\nSELECT 2;\n-- up:\nDROP TABLE t;", "line 5: -- up:: it seems to"),
+            (
+                "-- Up Migration\nSELECT 1;\n-- Down Migration\n-- Up migration 7 made it\nDROP TABLE t;",
+                "line 4: ",
             ),
             ("SELECT 1;\n-- DOWN\nDROP TABLE t;", "line 2: -- DOWN: it seems to divide"),
             (

@@ -108,3 +108,16 @@ async fn a_function_that_is_given_a_tables_name_may_read_any() -> Result<()> {
     both.import("--databases shop --check").await.exits(1).says("row security hides rows of t from report");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_materialized_view_keeps_the_days_of_the_sources_zone() -> Result<()> {
+    let both = Move::start().await?;
+    both.there("ALTER ROLE ALL SET TimeZone = 'America/New_York'").await?;
+    let tables = "SET TimeZone = 'America/New_York'; CREATE SCHEMA m1;
+        CREATE TABLE m1.paid AS SELECT timestamptz '2027-01-31 22:00' AS at;
+        CREATE MATERIALIZED VIEW m1.days AS SELECT at::date FROM m1.paid";
+    both.there(tables).await?;
+    both.import("--schemas m1").await.exits(0);
+    assert_eq!(both.here("postgres", "TABLE m1.days").await?, both.there("TABLE m1.days").await?);
+    Ok(())
+}

@@ -5,7 +5,7 @@
 
 use sqlparser::ast::{self, Expr};
 use syntax::walk::{Met, Walk};
-use values::{Result, Volatility};
+use values::Result;
 
 use super::{
     Binder,
@@ -58,7 +58,7 @@ impl Binder<'_> {
     ) -> Result<()> {
         let is_member =
             |entry: &String| entry.contains(names::MEMBER) || entry.contains(super::unread::MEMBER);
-        if !self.interpreted.contains(&Volatility::Effectful) || !from.iter().any(is_member) {
+        if !self.calls_volatile_code() || !from.iter().any(is_member) {
             return Ok(());
         }
         let (mut tests, has_subquery) = (Vec::new(), |part: Met| matches!(part, Met::Query(_)));

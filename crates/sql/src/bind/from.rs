@@ -272,6 +272,10 @@ impl Binder<'_> {
             }
             other => match Named::of(other)? {
                 Named { name, alias, arguments: None, with_ordinality: _, is_only } => {
+                    // A view that an earlier release stored goes on meaning the table.
+                    if !self.is_stored_text() {
+                        syntax::grammar::check_not_a_value(name)?;
+                    }
                     let name = syntax::object_name(name)?;
                     joining.locks = self.clauses_for(&called(&name.name, alias));
                     let (mut source, home) = self.named(&name, is_only, joining)?;
@@ -621,8 +625,14 @@ impl Binder<'_> {
             let is_for_each_row = is_lateral || self.references() > references;
             let takes_turns =
                 is_for_each_row && self.writes_between_rows && super::inline::reads_afresh(function);
-            let query = match takes_turns || self.must_interpret(object, function, &arguments) {
-                true => {
+            let pasted = match takes_turns || self.must_interpret(object, function, &arguments) {
+                true => None,
+                false => self.keeping_path(function, |it| {
+                    it.inline_rows(object, function, arguments.clone(), &column)
+                })?,
+            };
+            let query = match pasted {
+                None => {
                     let (handles, fields) =
                         self.interpreted_rows(object, function, &arguments, &column, comes_first)?;
                     let handles = self.once(handles, !is_lateral && self.references() == references);
@@ -630,7 +640,7 @@ impl Binder<'_> {
                     joining.keeps_order |= is_lateral && function.volatility == 'v';
                     Query::new(fields, format!(" FROM {sql}{FENCE}"))
                 }
-                false => self.inline_rows(object, function, arguments, &column)?,
+                Some(query) => query,
             };
             let mut source = match self.is_outline {
                 true => Source { sql: query.rest, kind: Kind::Computed, fields: query.outputs },

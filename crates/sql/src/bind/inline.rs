@@ -187,17 +187,34 @@ impl<'a> Binder<'a> {
         })
     }
 
+    /// An index cannot call the interpreter.
+    fn may_be_indexed(&self, function: &Function) -> bool {
+        function.volatility == 'i' && self.stored.is_some() && self.authority.is_none() && !self.is_outline
+    }
+
+    /// `None` if the function must be interpreted after all, so that its path holds for code that finds its names as it runs.
+    pub(super) fn keeping_path<T>(
+        &mut self,
+        function: &Function,
+        paste: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let earlier = self.interpreted.len();
+        let pasted = paste(self);
+        let needs_path = || match &pasted {
+            Ok(_) => self.interpreted_since(earlier).any(|it| !search_path::has_own_path(it)),
+            Err(error) => error.state == SqlState::NOT_SUPPORTED && self.interpreted.len() > earlier,
+        };
+        if search_path::has_own_path(function) && !self.may_be_indexed(function) && needs_path() {
+            self.interpreted.truncate(earlier);
+            return Ok(None);
+        }
+        pasted.map(Some)
+    }
+
     pub(super) fn must_interpret(&self, object: &Defined, function: &Function, arguments: &[Typed]) -> bool {
-        // An index cannot call the interpreter.
-        let may_be_indexed = function.volatility == 'i'
-            && self.stored.is_some()
-            && self.authority.is_none()
-            && !self.is_outline;
-        (function.is_interpreted() && !(may_be_indexed && only_query(function).is_some()))
+        (function.is_interpreted() && !(self.may_be_indexed(function) && only_query(function).is_some()))
             // Roles share their plans.
             || (function.volatility != 'i' && search_path::has_users_schema(self.catalog, function))
-            // What it calls in turn finds its names only as it runs.
-            || (!may_be_indexed && search_path::has_own_path(function) && self.names_code(&function.query, |_| false))
             || self.calling.contains(&object.id)
             || most_volatile(arguments).is_volatile()
     }
@@ -218,8 +235,13 @@ impl<'a> Binder<'a> {
         let (outlines, reads) =
             ([earlier, self.constants.found.len()], self.reads.len() + self.catalog_reads);
         let needs = self.demands.needs.len();
-        let value =
-            self.inline(object, function, given.clone()).and_then(|it| self.asking_first(it, needs))?;
+        let Some(value) = self.keeping_path(function, |it| it.inline(object, function, given.clone()))?
+        else {
+            self.demands.needs.truncate(needs);
+            self.constants.found.truncate(outlines[1]);
+            return self.interpreted_value(object, function, given);
+        };
+        let value = self.asking_first(value, needs)?;
         let only_calls = value.direct.as_ref().is_some_and(crate::plan::Direct::only_calls);
         let folded = match function.volatility {
             _ if value.volatility != Volatility::Immutable

@@ -42,6 +42,10 @@ const RECORD: u32 = 2249;
 /// A step with its result's columns.
 type Bound = (Step, Vec<Field>);
 
+pub(super) fn has_volatile(catalog: &catalog::Catalog, functions: &[catalog::Id]) -> bool {
+    functions.iter().filter_map(|&id| catalog.object(id)?.as_function()).any(|it| it.volatility == 'v')
+}
+
 impl<'a> Binder<'a> {
     /// Checks that the function may be called here, and returns how volatile the call is.
     fn note_interpreted(
@@ -68,10 +72,29 @@ impl<'a> Binder<'a> {
             _ => Volatility::Stable,
         };
         self.used.push(Part { relation: object.id, column: None });
-        self.interpreted.push(own);
+        self.interpreted.push(object.id);
         self.need_function(object);
         self.note(own);
         Ok(own)
+    }
+
+    /// Leaves out the first `earlier` calls.
+    pub(super) fn interpreted_since(&self, earlier: usize) -> impl Iterator<Item = &'a Function> {
+        self.interpreted[earlier..].iter().filter_map(|&id| self.catalog.object(id)?.as_function())
+    }
+
+    pub(super) fn calls_volatile_code(&self) -> bool {
+        has_volatile(self.catalog, &self.interpreted)
+    }
+
+    /// Whether a function that must not see its statement's rows may read a table of a name that `is_changed`.
+    pub(super) fn stable_code_may_read(&self, is_changed: impl Fn(&str) -> bool) -> bool {
+        let leads_there = |word: &str| {
+            word == "execute" || is_changed(word) || self.catalog.views.iter().any(|it| it.name == word)
+        };
+        let may_read =
+            |it: &Function| !it.guise.functions().is_empty() || self.names_code(&it.query, leads_there);
+        self.interpreted_since(0).any(|it| it.volatility != 'v' && may_read(it))
     }
 
     /// A call in an expression.

@@ -315,8 +315,8 @@ pub struct Binder<'a> {
     is_checking_function: bool,
     /// Set for a statement of stored code.
     variables: Option<&'a Taking<'a>>,
-    /// The volatility of each call of an interpreted function.
-    interpreted: Vec<Volatility>,
+    /// The function of each call that is interpreted.
+    interpreted: Vec<Id>,
     calls: Calls,
     /// How many of `reads` are over before the first of those calls.
     finished_reads: usize,
@@ -717,7 +717,8 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         locks_rows,
         probes_locks: binder.probes_locks,
         table_locks: binder.table_locks,
-        reads_afresh: !binder.reads_afresh.is_empty() || binder.interpreted.contains(&Volatility::Effectful),
+        reads_afresh: !binder.reads_afresh.is_empty()
+            || interpreted::has_volatile(binder.catalog, &binder.interpreted),
         reads_in_zone: binder.reads_in_zone,
         sets_sequence: binder.sets_sequence,
         takes_oid: binder.takes_oid && binder.catalog_reads == 0,

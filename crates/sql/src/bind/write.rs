@@ -297,11 +297,25 @@ impl<'a> Binder<'a> {
         let follows_members = matches!(kind, WriteKind::Insert(NewRows::Query(..), Some(_)))
             && earlier.peek().is_some()
             && earlier.all(|member| member.references > 0);
+        let is_seen = match kind {
+            // That would cost a load its size, so it is worth a closer look.
+            WriteKind::Insert(NewRows::Copy(..), _) => {
+                let changes_others = writer.triggered.is_some()
+                    || self.calls_volatile_code()
+                    || table.is_partitioned()
+                    || table.parent().is_some();
+                self.stable_code_may_read(|name| {
+                    name == table.name
+                        || changes_others && self.catalog.tables.iter().any(|it| it.name == name)
+                })
+            }
+            _ => self.interpreted_since(0).any(|it| it.volatility != 'v'),
+        };
         let streams = matches!(kind, WriteKind::Insert(_, _))
             && !follows_members
             && !self.reads.contains(&table.id)
             && !writer.reads_itself
-            && !self.interpreted.contains(&values::Volatility::Stable);
+            && !is_seen;
         let (at_once, alone) = if writer.triggered.is_some() || !self.interpreted.is_empty() {
             (None, None)
         } else {

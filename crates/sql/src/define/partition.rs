@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     bind::finish,
-    catalog::{Fill, Id, Table},
+    catalog::{Check, Fill, Id, Table},
     run::Inputs,
     sqlite::layout,
     syntax::{refuse, refuse_any},
@@ -82,6 +82,11 @@ impl Definer<'_> {
                 "cannot make a temporary relation a partition of permanent relation \"{}\"",
                 above.name
             );
+        }
+        let is_referred_to = |it: &&Table| above.foreign_keys.iter().any(|key| key.parent == it.id);
+        if self.catalog.downwards(table).iter().any(is_referred_to) {
+            let what = "making a table a partition of one whose foreign key refers to it";
+            return Err(SqlError::unsupported(what, "Drop that key first."));
         }
         check_columns(above, table)?;
         if let Some(check) = above.checks.iter().find(|check| !table.has_constraint(&check.name)) {
@@ -231,7 +236,11 @@ impl Definer<'_> {
                 "this change must be made to a partitioned table together with its partitions"
             )
         };
+        let leaves_out_copies = |name: &str, is_concerned: fn(&Check) -> bool| {
+            left_out().next().is_some() && table.checks.iter().any(|it| it.name == name && is_concerned(it))
+        };
         let operations = match alteration {
+            Alteration::RenameConstraint(name, _) if leaves_out_copies(name, |_| true) => return apart(),
             Alteration::RenameColumn(..) if is_apart => return apart(),
             Alteration::RenameConstraint(name, _)
                 if table.checks.iter().any(|it| it.name == *name && table.original_of(it.id).is_some()) =>
@@ -247,6 +256,31 @@ impl Definer<'_> {
             match operation {
                 AddColumn { .. } if parent.is_some() => {
                     fail!(WRONG_OBJECT_TYPE, "cannot add column to a partition")
+                }
+                DropConstraint { name, if_exists: _, cascade: _ } if leaves_out_copies(name, |_| true) => {
+                    return apart();
+                }
+                ValidateConstraint(name) if leaves_out_copies(name, |it| !it.validated) => return apart(),
+                AlterConstraint { name, deferrable: _, deferred: _ }
+                    if table
+                        .foreign_keys
+                        .iter()
+                        .any(|it| it.name == *name && table.original_of(it.id).is_some()) =>
+                {
+                    return Err(SqlError::unsupported(
+                        "altering an inherited foreign key",
+                        "Alter the one that it comes from.",
+                    ));
+                }
+                AdoptIndex { .. } | ClusterOn(_) if table.is_partitioned() => {
+                    let what = "USING INDEX or CLUSTER for a partitioned table";
+                    return Err(SqlError::unsupported(what, "Do that for each partition."));
+                }
+                AlterColumn(_, DropExpression { .. }) if left_out().next().is_some() => {
+                    return Err(SqlError::unsupported(
+                        "DROP EXPRESSION for only a partitioned table",
+                        "Leave ONLY out.",
+                    ));
                 }
                 AddColumn { .. } | AlterColumn(_, DropExpression { .. }) if is_apart => return apart(),
                 DropColumn { name, if_exists: _, cascade: _ } | AlterColumn(name, Retype { .. }) => {

@@ -497,6 +497,7 @@ impl Walk {
                 let begins = |phrase| cursor::Cursor::new(text, &tokens[2..]).eat(phrase);
                 return (index < 4 && begins("if exists")) || (index < 5 && begins("if not exists"));
             }
+            Keyword::Values if self.wanted == Wanted::Table => return false,
             Keyword::Values if self.wanted != Wanted::Nothing && after != Some(Kind::Open) => return false,
             Keyword::Select | Keyword::Values => self.begin_query(),
             Keyword::Table if self.wanted == Wanted::Table => {}
@@ -569,7 +570,9 @@ impl Walk {
                 if self.wanted != Wanted::Nothing
                     && tokens[0].kind == Kind::Word(keyword)
                     && is_reserved(text, &tokens[index]) => {}
-            Keyword::BeforeTable if self.wanted != Wanted::Nothing => {}
+            Keyword::BeforeTable if self.wanted != Wanted::Nothing => {
+                return !is_lone_if_or_exists(text, tokens, index);
+            }
             Keyword::With if defines_common_table(text, &tokens[index + 1..]) => {
                 self.frame.lists_tables = false;
                 self.frame.lists_common_tables = true;
@@ -624,6 +627,14 @@ pub(super) fn is_system_table(name: &str) -> bool {
 
 fn is_reserved(text: &str, token: &Token) -> bool {
     token.kind != Kind::QuotedName && catalog::postgres::is_reserved(&cursor::name(text, token))
+}
+
+/// Outside IF EXISTS and IF NOT EXISTS, either word is a table's name.
+fn is_lone_if_or_exists(text: &str, tokens: &[Token], index: usize) -> bool {
+    let is = |at: usize, word| tokens.get(at).is_some_and(|it| it.text(text).eq_ignore_ascii_case(word));
+    let [before, after] = [index.wrapping_sub(1), index + 1];
+    is(index, "if") && !(is(after, "exists") || is(after, "not"))
+        || is(index, "exists") && !(is(before, "if") || is(before, "not"))
 }
 
 /// Whether INSERT, UPDATE or DELETE goes on as a statement does, and not as a column of that name would.

@@ -58,9 +58,13 @@ pub const BUILTINS: &[Builtin] = &[
         Ok(table(context, id(oid)).and_then(|table| constraint(context, table)).into())
     }),
     define("pg_partition_path", &[Oid], Type::Array(&Oid), |context, oid| {
-        let table = table(context, id(oid)).filter(|it| it.is_partitioned() || it.parent().is_some());
-        Ok(Vec::from_iter(table.into_iter().flat_map(|it| context.catalog.upwards(it)).map(|it| it.id))
-            .datum())
+        let is_in_tree = |it: &Relation| {
+            parent(*it).is_some()
+                || matches!(it, Relation::Table(table) | Relation::Index(table, _) if table.is_partitioned())
+        };
+        let first = context.catalog.find_id(id(oid)).filter(is_in_tree);
+        let path = std::iter::successors(first, |it| context.catalog.find_id(parent(*it)?));
+        Ok(Vec::from_iter(path.map(|it| it.id())).datum())
     }),
 ];
 

@@ -111,7 +111,7 @@ async fn bring_what_the_slot_lacks(
     }
     let theirs = Contents::sequences(source, tenant, Relation::at_source).await?;
     let connection = target::connect(&import.cluster, &tenant.name).await?;
-    for sql in tenant.definitions.refreshes.iter().chain([&set_sequences(&theirs.sequences)]) {
+    for sql in tenant.refreshes().iter().chain([&set_sequences(&theirs.sequences)]) {
         connection.query(&(marker::guard(&tenant.name, followed.attempt) + sql)).await?;
     }
     let difference =

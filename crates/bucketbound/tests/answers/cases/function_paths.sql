@@ -69,3 +69,14 @@ CREATE VIEW shown AS SELECT innermost() AS n
 CREATE FUNCTION direct() RETURNS int LANGUAGE sql SET search_path = other AS 'SELECT public.innermost()'
 CREATE FUNCTION viewed() RETURNS SETOF int LANGUAGE sql SET search_path = other AS 'SELECT n FROM public.shown'
 SELECT direct(), innermost(), n FROM viewed() n
+
+## a function with a path may stand wherever one without may (connected to it)
+CREATE TABLE t (id int PRIMARY KEY, cents int); INSERT INTO t VALUES (1, 5), (2, 7)
+CREATE FUNCTION fee(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 / 2'
+CREATE FUNCTION gross(int) RETURNS int LANGUAGE sql SET search_path = public AS 'SELECT $1 + fee($1)'
+CREATE FUNCTION owed(int) RETURNS int LANGUAGE sql SET search_path = public AS 'SELECT cents + fee(cents) FROM t WHERE id = $1'
+SELECT id FROM t WHERE gross(cents) BETWEEN 1 AND 8
+SELECT CASE owed(id) WHEN 7 THEN 'a' WHEN 10 THEN 'b' END, (SELECT max(gross(cents)) FROM t u WHERE u.id <= t.id) FROM t ORDER BY id
+SELECT id, sum(gross(cents)) OVER (ORDER BY owed(id)) FROM t WHERE owed(id) > ALL (SELECT id FROM t) ORDER BY 1
+SELECT gross(cents), count(*) FROM t GROUP BY ROLLUP (1) ORDER BY 1
+SELECT a.id FROM t a JOIN t b ON owed(a.id) = b.cents WHERE EXISTS (SELECT FROM t WHERE gross(cents) > 7)

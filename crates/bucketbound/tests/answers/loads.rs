@@ -1,4 +1,4 @@
-//! Open bugs, as cases that get another answer than PostgreSQL's. When one is fixed, its case moves to `cases/`.
+//! A lone COPY that is larger than its statement's memory.
 
 use crate::{pair::Servers, written::play};
 
@@ -32,18 +32,15 @@ async fn known_bug_an_after_trigger_limits_the_size_of_a_lone_copy() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "INSERT INTO local")]
-async fn known_bug_a_table_with_a_keyword_for_its_name_takes_no_insert() {
-    differs("CREATE TABLE local (n int)\nINSERT INTO local VALUES (1)").await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "ALTER TABLE ONLY")]
-async fn known_bug_a_definition_on_partitions_passes_that_postgres_refuses() {
-    differs(
-        "CREATE TABLE t (n int, twice int GENERATED ALWAYS AS (2 * n) STORED) PARTITION BY LIST (n)\n\
-         CREATE TABLE rest PARTITION OF t DEFAULT\n\
-         ALTER TABLE ONLY t ALTER twice DROP EXPRESSION",
-    )
+async fn a_stable_default_that_cannot_see_a_lone_copy_does_not_limit_its_size() {
+    differs(&format!(
+        "CREATE TABLE rates AS SELECT 7 AS rate\n\
+         CREATE FUNCTION todays() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT rate FROM rates); END'\n\
+         CREATE TABLE priced (id int, note text, rate int DEFAULT todays())\n\
+         SET bucketbound.statement_memory = '32MB'\n\
+         COPY priced (id, note) FROM STDIN \\data {}\n\
+         SELECT count(*), sum(rate) FROM priced",
+        lines(40_000)
+    ))
     .await;
 }

@@ -1,0 +1,7 @@
+## a table cannot become a partition of one that refers to it (connected to it)
+CREATE TABLE payers (id int PRIMARY KEY); CREATE TABLE paid (id int REFERENCES payers) PARTITION BY LIST (id)
+? ALTER TABLE paid ATTACH PARTITION payers FOR VALUES IN (1)
+CREATE TABLE rest PARTITION OF paid DEFAULT; CREATE INDEX ON paid (id)
+SELECT * FROM pg_partition_ancestors('rest_id_idx')
+SELECT * FROM pg_partition_ancestors('paid_id_idx')
+SELECT * FROM pg_partition_ancestors('payers_pkey')
