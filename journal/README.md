@@ -470,6 +470,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A read outlasted its timeout while the bucket was silent](bug-timeout-waited-for-the-bucket.md) | fixed |
 | sessions | [One merchant's unread feeds filled a node's memory](bug-unread-feeds-filled-a-nodes-memory.md) | fixed |
 | security | [A tenant that had given its memory back could still lose its sessions](bug-a-debtor-paid-twice.md) | fixed |
+| security | [A definer function used its caller's schema](bug-a-definer-used-its-callers-schema.md) | fixed |
 | security | [A dozen tenants could take a whole pool of memory](bug-a-dozen-tenants-took-a-pool.md) | fixed |
 | security | [A drop that is sent whole can conflict with a cluster's first role](bug-a-drop-conflicts-with-the-first-role.md) | fixed |
 | security | [A merchant could search for a schema with another's fingerprint](bug-a-fingerprint-could-be-forged.md) | fixed |

@@ -14,6 +14,8 @@ The trigger keeps the role that deferred it, as in PostgreSQL 18.
 
 We considered sending the statement that fires the triggers. It would have needed rights on each database, which a session that has changed its role since may lack.
 
+At first the probe also followed `CREATE INDEX`, which could then no longer spill. A test of `migrate` caught that. The session's first temporary table counts as a change too.
+
 **Cost.** One small allocation in a transaction that writes and is not a plain request. The probe is sent only after a change that a trigger could see, so not for the platform's `SET search_path`.
 
 **Test.** `answers/cases/late_settings.sql`, against PostgreSQL.

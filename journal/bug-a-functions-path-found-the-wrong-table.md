@@ -25,6 +25,9 @@ The next independent test found that this refused it in `GROUP BY`, in windows a
 | Last | Right for a definer. But the function that was reported would still delete from the lasting table |
 | Last, and 0A000 if the function is no definer and its body has a name that both a temporary and a lasting table have | Chosen. It is never silently wrong, and `CREATE OR REPLACE` ends the refusal |
 
+An independent test of the upgrade, run by a model, got past that refusal by way of a second function, and of `EXECUTE`. We now check all code that runs on such a path.
+It also found that `pg_get_functiondef` showed a last `pg_temp` that nobody had written, so a dump made our guess lasting. Only a definer shows it now.
+
 Their ids become names just before any schema is renamed or dropped. Names are stored only from format 13 on, since a3d88760 would refuse such a clause for a client of `postgres`.
 Until `upgrade --finish`, a path therefore still follows a renamed schema.
 

@@ -24,7 +24,7 @@ Nothing stored tells a taken type from one that its role made.
 | Judge each owner at every read, for ever | `OWNER TO` could never name an unlikely owner |
 
 So we judge them until this build first stores the database's rights. An owner stands if it has CREATE on the type's schema, and nothing of another role's uses the type. At first we looked only at columns, and an independent test, run by a model, dropped a view and a check by their enum.
-Now any column, field, parameter or stored text counts. That is too slow for every statement, so it is done only for definitions and the catalogs. Otherwise the type goes to the
+Now any column, field, parameter or stored text counts. In an expression the name must stand where a type can, since a test of the upgrade lost `status` to a column of that name. That is too slow for every statement, so it is done only for definitions and the catalogs. Otherwise the type goes to the
 schema's owner. A role that could have made an unused type keeps it, and the changelog has the query that lists those. `pg_type` showed `postgres` for every owner, and now shows the real one.
 
 What we store ends with one more byte, which says that the owners are sound. a3d88760 passes over it, so it needs no new format. If that build stores the rights again the byte is gone, which is right, since it may have taken the types again.

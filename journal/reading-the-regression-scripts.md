@@ -6,6 +6,9 @@ Kind: check. Area: testing. Status: done.
 with those that give another error or order. The scripts are those of 15.20, which has more of them, and the server was 15.18.
 `./test scripts` repeats it in a minute or two, and fails on any difference that is not in `answers/known_differences.txt`. So does `./test`.
 
+At first a listed line could give any answer, or end its script. Now each is held to a digest of our answer, a line that no longer differs fails the test, and so does one more refusal.
+Pinning them showed 30 dead entries. The table below is as it was read, and the file says which lines still differ.
+
 | Of 43,680 statements | Before | After |
 |---|---|---|
 | The same answer, or the same error | 30,941 | 30,953 |
@@ -27,7 +30,7 @@ The scripts of citext, pgcrypto (without PGP) and uuid-ossp were run too, and sh
 So were 115 of the scripts above with each `EXPLAIN` taken off its query, and with partitions, inheritance and geometry turned into plain tables and text, so that
 what follows them is not lost to a refusal. Those 31,993 statements showed no new wrong row. One query of ten million rows took over a minute, which ended its script.
 
-## The 317 that remain
+## Those that remained
 
 None gives other rows of an application's tables, beyond what PostgreSQL leaves open or has since put right. Lines are those of the prepared scripts. Four more in `timestamp` and
 `timestamptz` come and go, since they count rows that were stored within the same hundredth of a second.

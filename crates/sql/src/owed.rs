@@ -36,9 +36,19 @@ impl Statement {
 impl Settings {
     /// These, with all that a client sets for stored code taken from later ones.
     pub fn changed_to(&self, later: &Self) -> Self {
-        let Self { time_zone, date_order, iso_intervals, search_path, own, wants_every_row, .. } =
-            later.clone();
-        Self { time_zone, date_order, iso_intervals, search_path, own, wants_every_row, ..self.clone() }
+        let Self {
+            time_zone, date_order, iso_intervals, search_path, own, wants_every_row, temporary, ..
+        } = later.clone();
+        Self {
+            time_zone,
+            date_order,
+            iso_intervals,
+            search_path,
+            own,
+            wants_every_row,
+            temporary,
+            ..self.clone()
+        }
     }
 }
 

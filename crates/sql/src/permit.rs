@@ -109,8 +109,10 @@ pub fn as_owner<T>(connection: &Connection, object: Id, work: impl FnOnce() -> R
     connection.context().check_lender(object)?;
     let owner = connection.context().authority().through(Some(object)).actor.clone();
     let caller = std::mem::replace(&mut connection.context().actor, owner);
+    connection.context().find_users_path();
     let done = work();
     connection.context().actor = caller;
+    connection.context().find_users_path();
     done
 }
 

@@ -312,6 +312,11 @@ impl Statement {
 
     /// Where its unqualified names are looked for.
     pub fn path(&self, catalog: &Catalog) -> Path {
+        self.path_for(catalog, self.role.as_ref().map_or("postgres", |role| &role.name))
+    }
+
+    /// The same, while its stored code runs as `user`.
+    pub(crate) fn path_for(&self, catalog: &Catalog, user: &str) -> Path {
         if !self.naming.leads.here() {
             return Path::default();
         }
@@ -322,7 +327,6 @@ impl Statement {
         {
             return Cow::Borrowed(STORED_PATH);
         }
-        let user = self.role.as_ref().map_or("postgres", |role| &role.name);
         let temporary = catalog.temporary_schema(settings.and_then(|it| it.temporary));
         match given {
             Some(names) => catalog.path_of(names, user, temporary),

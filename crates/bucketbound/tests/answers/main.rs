@@ -9,6 +9,7 @@ mod defined;
 mod generated;
 mod generator;
 mod keywords;
+mod known;
 mod loads;
 mod locking;
 mod names;

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! Each script has a new database. `SETUP` names a script to run in it first, and `ONLY=a,b` picks scripts.
-//! `KNOWN` names a file that lists the lines which may differ, and any other then fails the test, unless it calls `random()`.
+//! `KNOWN` names a file that lists [the differences](crate::known), and any other then fails the test, unless it calls `random()`.
 //! The two databases are kept alike, so that one refusal or mistake is not counted again in all that
 //! follows: what we refuse is not sent to PostgreSQL, and what fails here is only tried there, and undone.
 
@@ -16,12 +16,17 @@ use futures::{StreamExt, stream};
 use lab::fuzz::setting;
 
 use crate::{
+    known::{Known, digest},
     pair::{Pair, Servers, report},
     psql::{Step, steps},
     wire::{Reply, Request},
 };
 
 const PATIENCE: Duration = Duration::from_secs(60);
+/// PostgreSQL 15.18 fails to plan the first, which we run until it is out of memory. The others count the rows of
+/// one hundredth of a second, and the `pg_sleep` that should part those is refused.
+const INCOMPARABLE: [&str; 5] =
+    ["join:2244", "timestamp:41", "timestamp:42", "timestamptz:42", "timestamptz:43"];
 /// The first words of statements that would mean something else inside a savepoint of ours.
 const CONTROL: [&str; 10] =
     ["abort", "begin", "commit", "end", "prepare", "release", "rollback", "savepoint", "set", "start"];
@@ -40,6 +45,21 @@ enum Outcome {
     OtherError,
     /// A server hung up or took too long, which ends the script.
     Abandoned,
+}
+
+struct Compared {
+    outcome: Outcome,
+    /// As `script:line`.
+    place: String,
+    /// The [`digest`] of our answer.
+    ours: String,
+    text: String,
+}
+
+impl Compared {
+    fn abandoned(place: String, text: String) -> Self {
+        Self { outcome: Outcome::Abandoned, place, ours: "none".into(), text }
+    }
 }
 
 fn judge(ours: &Reply, real: &Reply) -> Outcome {
@@ -72,7 +92,7 @@ async fn try_out(pair: &mut Pair, request: &Request) -> Result<Reply> {
     if ["25001", "2D000"].contains(&&*reply.state) { pair.real.send(request).await } else { Ok(reply) }
 }
 
-async fn compare(pair: &mut Pair, request: &Request) -> Result<(Outcome, String)> {
+async fn compare(pair: &mut Pair, request: &Request, place: String) -> Result<Compared> {
     let verb = request.sql.split(|letter: char| !letter.is_alphabetic()).next().unwrap_or_default();
     let is_control = CONTROL.contains(&&*verb.to_lowercase()) || request.sql.contains(';');
     let in_block = pair.ours.in_transaction();
@@ -110,15 +130,15 @@ async fn compare(pair: &mut Pair, request: &Request) -> Result<(Outcome, String)
             pair.roll_back().await?;
         }
     }
-    Ok((outcome, text))
+    Ok(Compared { outcome, place, ours: digest(&ours.lines), text })
 }
 
-async fn play(servers: &Servers, number: u64, setup: &str, path: &Path) -> Result<Vec<(Outcome, String)>> {
+async fn play(servers: &Servers, number: u64, setup: &str, path: &Path) -> Result<Vec<Compared>> {
     let (name, script) = (path.file_stem().unwrap_or_default().display(), fs::read(path)?);
     let mut pair = servers.in_new_databases(number).await?;
     for step in steps(setup) {
         if let Step::Send(_, request) = step {
-            compare(&mut pair, &request).await?;
+            compare(&mut pair, &request, String::new()).await?;
         }
     }
     let mut outcomes = Vec::new();
@@ -127,14 +147,18 @@ async fn play(servers: &Servers, number: u64, setup: &str, path: &Path) -> Resul
             pair = servers.in_databases(number).await?;
             continue;
         };
-        match tokio::time::timeout(PATIENCE, compare(&mut pair, &request))
+        let place = format!("{name}:{line}");
+        if INCOMPARABLE.contains(&&*place) {
+            continue;
+        }
+        match tokio::time::timeout(PATIENCE, compare(&mut pair, &request, place.clone()))
             .await
             .context("no answer")
             .flatten()
         {
-            Ok((outcome, text)) => outcomes.push((outcome, format!("{name}:{line} {text}"))),
+            Ok(compared) => outcomes.push(compared),
             Err(error) => {
-                outcomes.push((Outcome::Abandoned, format!("{name}:{line} {}\n    {error}", request.sql)));
+                outcomes.push(Compared::abandoned(place, format!("{}\n    {error}", request.sql)));
                 break;
             }
         }
@@ -144,20 +168,13 @@ async fn play(servers: &Servers, number: u64, setup: &str, path: &Path) -> Resul
     Ok(outcomes)
 }
 
-/// Each line of `known` is a script's name and then numbers of lines. A `difference` begins with `script:line`.
-fn is_listed(known: &str, difference: &str) -> bool {
-    let Some((script, rest)) = difference.split_once(':') else { return false };
-    known.lines().map(str::split_whitespace).any(|mut words| {
-        words.next() == Some(script) && words.any(|line| rest.split(' ').next() == Some(line))
-    })
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "takes a folder of scripts"]
 async fn scripts_are_compared() -> Result<()> {
     let folder = env::var("SCRIPTS").context("SCRIPTS names a folder of .sql files")?;
     let setup = env::var("SETUP").map_or(Ok(String::new()), fs::read_to_string)?;
     let known = env::var("KNOWN").ok().map(fs::read_to_string).transpose()?;
+    let mut known = known.as_deref().map(Known::read).transpose()?;
     let only = env::var("ONLY").ok();
     let mut paths = fs::read_dir(folder)?.map(|file| Ok(file?.path())).collect::<Result<Vec<_>>>()?;
     paths.retain(|path| {
@@ -168,20 +185,21 @@ async fn scripts_are_compared() -> Result<()> {
 
     let servers = Servers::start().await?;
     let plays = stream::iter((0..).zip(&paths)).map(async |(number, path)| {
-        let abandoned = |error| vec![(Outcome::Abandoned, format!("{}\n    {error}", path.display()))];
+        let abandoned = |error| vec![Compared::abandoned(path.display().to_string(), format!("{error}"))];
         (number, play(&servers, number, &setup, path).await.unwrap_or_else(abandoned))
     });
     let played: BTreeMap<_, _> = plays.buffer_unordered(setting("JOBS", 4) as usize).collect().await;
 
     let (mut counts, mut listing, mut news) = (BTreeMap::<_, usize>::new(), String::new(), String::new());
-    for (outcome, text) in played.into_values().flatten() {
+    for Compared { outcome, place, ours, text } in played.into_values().flatten() {
         *counts.entry(outcome).or_default() += 1;
-        let is_new = |known: &String| !is_listed(known, &text) && !text.contains("random()");
-        if ![Outcome::Same, Outcome::Refused].contains(&outcome) && known.as_ref().is_some_and(is_new) {
-            writeln!(news, "{outcome:?} {text}")?;
+        let differs = ![Outcome::Same, Outcome::Refused].contains(&outcome)
+            && (outcome == Outcome::Abandoned || !text.contains("random()"));
+        if differs && known.as_mut().is_some_and(|known| !known.admits(&place, &ours)) {
+            writeln!(news, "{outcome:?} {place} {ours} {text}")?;
         }
         if outcome != Outcome::Same {
-            writeln!(listing, "## {outcome:?} {text}")?;
+            writeln!(listing, "## {outcome:?} {place} {ours} {text}")?;
         }
     }
     if let Ok(path) = env::var("REPORT") {
@@ -189,10 +207,11 @@ async fn scripts_are_compared() -> Result<()> {
     }
     println!("{} statements in {} scripts: {counts:#?}", counts.values().sum::<usize>(), paths.len());
     ensure!(news.is_empty(), "these differences are not known:\n{news}");
-    // Refusing everything would pass too.
-    ensure!(
-        known.is_none() || counts.get(&Outcome::Same) > counts.get(&Outcome::Refused),
-        "most were refused"
-    );
+    if let Some(known) = known.filter(|_| only.is_none()) {
+        let dead = Vec::from_iter(known.dead());
+        ensure!(dead.is_empty(), "these no longer differ, so take them off the list: {dead:?}");
+        let refusals = counts.get(&Outcome::Refused).copied().unwrap_or(0);
+        ensure!(refusals <= known.most_refusals, "{refusals} were refused, and not {}", known.most_refusals);
+    }
     Ok(())
 }

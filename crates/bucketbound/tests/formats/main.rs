@@ -287,6 +287,15 @@ async fn a_function_of_format_12_never_guesses_at_its_path() -> Result<()> {
     let ask = async |queries: &[&str]| sample.ask("keeper", "shop", queries).await;
     assert_eq!(ask(&[CREATE, DEFINE, CALL]).await, "1");
     assert_eq!(ask(&[SHADOW, CALL]).await, "ERROR 0A000");
+    let indirect = "CREATE FUNCTION live.plain() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT n FROM marks); END';
+        CREATE FUNCTION nested() RETURNS int LANGUAGE plpgsql SET search_path = live AS 'BEGIN RETURN plain(); END';
+        CREATE FUNCTION named(t text, OUT n int) LANGUAGE plpgsql SET search_path = live AS $$ BEGIN EXECUTE 'TABLE ' || t INTO n; END $$";
+    assert_eq!(ask(&[indirect, "SELECT nested() + named('marks')"]).await, "2");
+    for call in ["SELECT nested()", "SELECT named('marks')"] {
+        assert_eq!(ask(&[SHADOW, call]).await, "ERROR 0A000", "{call}");
+    }
+    assert_eq!(ask(&["SELECT proconfig FROM pg_proc WHERE proname = 'mark'"]).await, "{search_path=live}");
+    assert_eq!(ask(&[&DEFINE.replace("= live", "= \"$user\", live")]).await, "ERROR 0A000");
 
     let finishes = async || Ok(command(&sample.cluster, &["upgrade", "--finish"]).await?.status.success());
     eventually("the sample's own nodes are sealed", finishes).await?;

@@ -322,7 +322,7 @@ impl<B: Backend> Session<'_, B> {
         if writes {
             self.portals.note_write(&routed.database);
             self.block.has_written = true;
-            self.block.written.note(&routed.database, &self.settings.current);
+            self.note_settings_of_write(&routed);
             self.pending.writes_elsewhere |= routed.database != self.own;
             routed.statement.lists_rows = self.portals.cursors.iter().any(|it| it.declaration.locks_rows);
             routed.statement.follows_unchecked_write = self.block.has_written_unchecked;

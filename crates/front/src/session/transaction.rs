@@ -67,7 +67,7 @@ pub struct Block<T> {
     /// How many of those run on its snapshot, and so may have seen its `now()`.
     pub queries: usize,
     pub has_written: bool,
-    pub written: Written,
+    pub written: Vec<Written>,
     /// It has written while foreign keys were ignored.
     pub has_written_unchecked: bool,
     /// From `postgres`, it has read the catalogs of another database.
@@ -116,7 +116,7 @@ impl<T> Default for Block<T> {
             statements: 0,
             queries: 0,
             has_written: false,
-            written: Written::default(),
+            written: Vec::new(),
             has_written_unchecked: false,
             has_read_other_catalogs: false,
             took_temporary_hold: false,

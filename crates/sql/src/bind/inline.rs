@@ -119,6 +119,12 @@ impl<'a> Binder<'a> {
         let (used, named, reads) = (self.used.len(), self.named.len(), self.reads.len());
         let own_path =
             search_path::own_path(self.catalog, function, "", self.catalog.temporary_in(&self.path))?;
+        let mut callers = self.calling.iter().filter_map(|&id| self.catalog.object(id)?.as_function());
+        if own_path.is_none()
+            && callers.rfind(|it| search_path::has_own_path(it)).is_some_and(search_path::has_forgotten_order)
+        {
+            search_path::check_order_is_moot(self.catalog, &function.query, &self.path)?;
+        }
         let path = own_path.map(|own| std::mem::replace(&mut self.path, own));
         let view_sources = std::mem::take(&mut self.view_sources);
         self.calling.push(object.id);

@@ -322,6 +322,7 @@ impl Definer<'_> {
             guise: Default::default(),
         };
         if let Some(written) = path {
+            stored::search_path::check_can_keep(written)?;
             let names = self.local_path(written)?;
             stored::search_path::set_path(
                 &self.catalog,

@@ -48,7 +48,7 @@ impl Rights {
     }
 }
 
-/// Looks for the uses of one type. Any text that has its name counts, since a function's body records no uses.
+/// Looks for the uses of one type. Texts record no uses, so the name counts wherever a type may stand.
 struct Uses {
     id: Id,
     name: String,
@@ -78,11 +78,33 @@ impl Uses {
         declared.ty.defined_oid() == Some(self.id)
     }
 
-    fn in_text(&self, text: &str) -> bool {
+    /// What comes before and after each occurrence of the name `fits`.
+    fn has_name(&self, text: &str, fits: impl Fn(&str, &str) -> bool) -> bool {
         account::charge(1 + text.len() / 16);
-        let (text, is_of_word) = (text.to_lowercase(), |it: char| it.is_alphanumeric() || it == '_');
-        text.match_indices(&self.name).any(|(at, name)| {
-            !text[..at].ends_with(is_of_word) && !text[at + name.len()..].starts_with(is_of_word)
+        let text = text.to_lowercase();
+        let mut sides =
+            text.match_indices(&self.name).map(|(at, name)| (&text[..at], &text[at + name.len()..]));
+        sides.any(|(before, after)| {
+            !before.ends_with(is_of_word) && !after.starts_with(is_of_word) && fits(before, after)
+        })
+    }
+
+    /// An expression or a query, in which a column may have the same name.
+    fn in_text(&self, text: &str) -> bool {
+        let is_blank = |it: char| it.is_whitespace() || it == '"';
+        self.has_name(text, |before, after| {
+            let before = before.trim_end_matches(is_blank);
+            let before = match before.strip_suffix('.') {
+                Some(quoted) if let Some(schema) = quoted.strip_suffix('"') => {
+                    schema.trim_end_matches(|it| it != '"')
+                }
+                Some(schema) => schema.trim_end_matches(is_of_word),
+                None => before,
+            };
+            let before = before.trim_end_matches(is_blank);
+            before.ends_with("::")
+                || before.strip_suffix("as").is_some_and(|it| !it.ends_with(is_of_word))
+                || after.trim_start_matches(is_blank).starts_with(['\'', '('])
         })
     }
 
@@ -108,11 +130,31 @@ impl Uses {
             }
             Body::Function(function) => {
                 matches!(function.returns, Returns::One(result) | Returns::SetOf(result) if self.is(result))
-                    || self.in_text(&function.query)
+                    || self.has_name(&function.query, |_, _| true)
                     || (function.all_parameters().map(|it| it.1))
                         .any(|it| self.is(it.declared) || it.default.iter().any(|text| self.in_text(text)))
             }
             Body::Enum(_) | Body::Extension => false,
+        }
+    }
+}
+
+fn is_of_word(letter: char) -> bool {
+    letter.is_alphanumeric() || letter == '_'
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_column_with_a_types_name_is_no_use_of_the_type() {
+        let uses = super::Uses { id: 1, name: "status".into() };
+        for text in
+            ["a::status", "a :: public.\"status\"[]", "CAST(a AS \"my shop\".status)", "status 'paid'"]
+        {
+            assert!(uses.in_text(text), "{text}");
+        }
+        for text in ["status <> ''", "SELECT t.status FROM t", "SELECT alias status"] {
+            assert!(!uses.in_text(text), "{text}");
         }
     }
 }

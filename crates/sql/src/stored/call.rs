@@ -144,14 +144,19 @@ pub(super) fn enter<T>(
     let schema = context.running().schema.clone();
     drop(context);
     let (name, ref function) = routine.find(&schema.catalog)?;
-    let call = || enter_as_user(connection, &schema, (routine, name, function), run);
-    let done =
-        if function.lends_rights() { crate::permit::as_owner(connection, routine.id, call) } else { call() };
-    // Only now is "$user" the caller again. The call may have made a schema that its path has, such as the temporary one.
-    if function.lends_rights() || search_path::has_own_path(function) {
-        connection.context().find_path_again();
-    }
-    done
+    let call = || {
+        let has_own_path = search_path::has_own_path(function);
+        if has_own_path && !connection.context().actor.privileges.open_every_schema() {
+            crate::permit::prepare(connection)?;
+        }
+        let done = enter_as_user(connection, &schema, (routine, name, function), run);
+        // The call may have made a schema that the outer path has, such as the temporary one.
+        if has_own_path {
+            connection.context().find_users_path();
+        }
+        done
+    };
+    if function.lends_rights() { crate::permit::as_owner(connection, routine.id, call) } else { call() }
 }
 
 /// Comes once `current_user` is who the function runs as, whose schema its path may name.
@@ -162,7 +167,11 @@ fn enter_as_user<T>(
     run: impl FnOnce(&Function, &mut Frame) -> Result<T>,
 ) -> Result<T> {
     let mut context = connection.context();
-    let own_path = context.own_path(&schema.catalog, function)?;
+    let own_path = context.own_path(&schema.catalog, function)?.map(|path| context.authority().usable(path));
+    let was_order_unknown = context.running().is_order_unknown;
+    if own_path.is_none() {
+        context.check_order_is_moot(&function.query)?;
+    }
     let path = own_path.as_deref().unwrap_or(&context.path);
     let compiled = schema.compiled(routine, path, || {
         let written = schema.catalog.object(routine.id).and_then(|it| it.as_function()).unwrap_or(function);
@@ -181,6 +190,7 @@ fn enter_as_user<T>(
         .then(|| (context.running().clauses.len(), context.env.zone.clone()));
     if let Some(path) = own_path {
         context.path = path;
+        context.running().is_order_unknown = search_path::has_forgotten_order(function);
     }
     let followed = search_path::clauses(&schema.catalog, function).try_for_each(|(name, value)| {
         let clause = Setting { name: name.into(), value: Some(value.into()), is_local: true };
@@ -194,6 +204,7 @@ fn enter_as_user<T>(
     let done = followed.and_then(|()| run(function, &mut Frame::new(connection, &compiled)));
     let mut context = connection.context();
     context.running().overlap.snapshot = outer_snapshot;
+    context.running().is_order_unknown = was_order_unknown;
     context.running().calls -= 1;
     if let Some((count, zone)) = outer_clauses {
         context.running().clauses.truncate(count);
@@ -205,6 +216,14 @@ fn enter_as_user<T>(
 }
 
 impl Context {
+    /// For code that runs on its caller's path.
+    pub(super) fn check_order_is_moot(&self, code: &str) -> Result<()> {
+        match self.running.as_ref().is_some_and(|it| it.is_order_unknown) {
+            true => search_path::check_order_is_moot(&self.catalog, code, &self.path),
+            false => Ok(()),
+        }
+    }
+
     fn own_path(&self, catalog: &Catalog, function: &Function) -> Result<Option<Path>> {
         if !search_path::has_own_path(function) {
             return Ok(None);

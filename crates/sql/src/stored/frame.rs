@@ -172,6 +172,7 @@ impl<'a> Frame<'a> {
             let schema = self.schema_to_plan_by()?;
             let context = self.connection.context();
             check_placement(one)?;
+            context.check_order_is_moot(one)?;
             if self.compiled.title.ends_with(INLINE) {
                 context.check_qualifiers(one, |_| false)?;
             }

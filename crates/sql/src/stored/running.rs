@@ -36,6 +36,8 @@ pub struct Running {
     pub settings: Vec<Setting>,
     /// What the SET clauses of the calls under way have set, from the outermost.
     pub clauses: Vec<Setting>,
+    /// The path at hand has [forgotten](super::search_path::has_forgotten_order) the place of `pg_temp`.
+    pub is_order_unknown: bool,
     /// Those that the session is yet to create or drop.
     pub changed_roles: Vec<String>,
     /// The error that is on its way out came from RAISE.
@@ -62,6 +64,7 @@ impl Running {
             schema,
             has_defined,
             has_locking_cursor,
+            is_order_unknown: false,
             is_raising,
             overlap,
             guarded,

@@ -3,8 +3,8 @@
 //! It is a SET clause like any other: a list of names, which are looked up at each call. So it follows a swap of
 //! schemas, and has the session's temporary tables where PostgreSQL does.
 //!
-//! Format 12 kept the schemas' ids instead, and forgot whether `pg_temp` was among them. Such a function looks there
-//! last, so that no caller's table can stand in for its own.
+//! Format 12 kept the schemas' ids instead, and forgot whether `pg_temp` was among them. Such a definer function looks there
+//! last, so that no caller's table can stand in for its own. Any other is refused where the order would matter.
 
 use std::borrow::Cow;
 
@@ -31,7 +31,15 @@ pub fn clauses<'f>(
 ) -> impl Iterator<Item = (&'f str, Cow<'f, str>)> + use<'f> {
     let has_names = function.settings.iter().any(|(name, _)| name == SEARCH_PATH);
     let by_ids = function.path_ids.as_ref().filter(|_| !has_names).map(|ids| {
-        (SEARCH_PATH, spell(ids.iter().filter_map(|&id| catalog.schema_name(id)).chain([PG_TEMP])).into())
+        (
+            SEARCH_PATH,
+            spell(
+                ids.iter()
+                    .filter_map(|&id| catalog.schema_name(id))
+                    .chain(function.is_security_definer.then_some(PG_TEMP)),
+            )
+            .into(),
+        )
     });
     by_ids.into_iter().chain(function.settings.iter().map(|(name, value)| (&**name, value.into())))
 }
@@ -56,21 +64,23 @@ pub fn own_path(
 ) -> Result<Option<Path>> {
     let Some(names) = names(catalog, function) else { return Ok(None) };
     let path = catalog.path_of(&names, user, temporary);
-    if let Some(temporary) =
-        temporary.filter(|_| function.path_ids.is_some() && !function.is_security_definer)
-    {
-        check_order_is_moot(catalog, function, &path, temporary)?;
+    if has_forgotten_order(function) {
+        check_order_is_moot(catalog, &function.query, &path)?;
     }
     Ok(Some(path))
 }
 
-/// For a function that has forgotten the place of `pg_temp`.
-fn check_order_is_moot(catalog: &Catalog, function: &Function, path: &[Id], temporary: Id) -> Result<()> {
+pub fn has_forgotten_order(function: &Function) -> bool {
+    function.path_ids.is_some() && !function.is_security_definer
+}
+
+/// For code that runs on a path which has forgotten the place of `pg_temp`.
+pub fn check_order_is_moot(catalog: &Catalog, code: &str, path: &[Id]) -> Result<()> {
+    let Some(temporary) = catalog.temporary_in(path) else { return Ok(()) };
     let is_lasting =
         |name| path.iter().any(|&schema| schema != temporary && catalog.find_in(schema, name).is_some());
     let mut names = catalog.relations().filter(|it| it.schema() == temporary).map(|it| it.name());
-    match names.find(|name| is_lasting(name) && function.query.to_lowercase().contains(&name.to_lowercase()))
-    {
+    match names.find(|name| is_lasting(name) && code.to_lowercase().contains(&name.to_lowercase())) {
         Some(name) => Err(SqlError::unsupported(
             format_args!(
                 "choosing between a temporary and a lasting \"{name}\" in a function that was stored in format 12"
@@ -79,6 +89,17 @@ fn check_order_is_moot(catalog: &Catalog, function: &Function, path: &[Id], temp
         )),
         None => Ok(()),
     }
+}
+
+/// For the entries of a SET clause. An id cannot stand for each caller's own schema.
+pub fn check_can_keep(written: &[String]) -> Result<()> {
+    if pages::active_format() < FIRST_FORMAT_WITH_NAMES && written.iter().any(|name| name == "$user") {
+        return Err(SqlError::unsupported(
+            "\"$user\" in a function's search_path, in format 12,",
+            "Finish the upgrade.",
+        ));
+    }
+    Ok(())
 }
 
 /// Gives a function that `user` defines these names as its path.

@@ -163,7 +163,17 @@ impl Context {
         let running = self.running();
         let set = running.settings.iter().chain(&running.clauses).rfind(|it| it.name == "search_path");
         let (list, caller) = (set.and_then(|it| it.value.clone()), running.caller.clone());
-        self.path = list.map_or_else(|| caller.path(&self.catalog), |list| self.path_of(&list));
+        self.path =
+            list.map_or_else(|| caller.path_for(&self.catalog, self.user()), |list| self.path_of(&list));
+    }
+
+    /// Follows each change of `current_user`, who decides what "$user" means and which schemas are passed over.
+    /// The rights must have been [loaded](crate::permit::prepare).
+    pub(crate) fn find_users_path(&mut self) {
+        if self.running.is_some() {
+            self.find_path_again();
+            self.path = self.authority().usable(self.path.clone());
+        }
     }
 
     /// The entries of `search_path`, as they are seen inside the database.

@@ -80,3 +80,17 @@ SELECT CASE owed(id) WHEN 7 THEN 'a' WHEN 10 THEN 'b' END, (SELECT max(gross(cen
 SELECT id, sum(gross(cents)) OVER (ORDER BY owed(id)) FROM t WHERE owed(id) > ALL (SELECT id FROM t) ORDER BY 1
 SELECT gross(cents), count(*) FROM t GROUP BY ROLLUP (1) ORDER BY 1
 SELECT a.id FROM t a JOIN t b ON owed(a.id) = b.cents WHERE EXISTS (SELECT FROM t WHERE gross(cents) > 7)
+
+## the current user decides what a path means (connected to it)
+CREATE ROLE pathless_clerk; CREATE SCHEMA pathless_clerk AUTHORIZATION pathless_clerk; CREATE SCHEMA private
+CREATE TABLE public.marks AS SELECT 'public' AS place; CREATE TABLE private.marks AS SELECT 'private' AS place
+CREATE TABLE pathless_clerk.marks AS SELECT 'clerk' AS place; GRANT SELECT ON public.marks, pathless_clerk.marks TO PUBLIC
+CREATE FUNCTION public.plain() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE marks); END'
+CREATE FUNCTION public.closed() RETURNS text LANGUAGE plpgsql SET search_path = private, public AS 'BEGIN RETURN (TABLE marks); END'
+CREATE FUNCTION public.lent() RETURNS text LANGUAGE plpgsql SECURITY DEFINER AS
+  'DECLARE before text := (TABLE marks); other text := public.closed(); BEGIN RETURN before || other || public.plain(); END'
+SET ROLE pathless_clerk
+SELECT plain(), lent(), closed(), plain()
+SET search_path = private, public
+SELECT plain(), lent(), closed(), plain()
+RESET ROLE

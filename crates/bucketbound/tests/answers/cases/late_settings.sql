@@ -22,6 +22,10 @@ COMMIT
 BEGIN; INSERT INTO t VALUES (9)
 SELECT act('jo')
 COMMIT
+BEGIN; INSERT INTO t VALUES (10)
+CREATE TEMP TABLE log (LIKE log)
+COMMIT
+SELECT * FROM public.log ORDER BY n
 SELECT * FROM log ORDER BY n
 
 ## a merchant's deferred trigger has the settings of the platform's COMMIT
