@@ -10,4 +10,6 @@ Found by an independent test of the operator's tools, run by a model. It came wi
 
 **Fix.** Both are prose. In the two forms whose markers have no sign, a second Up is refused if statements follow it.
 
+The same test gave a file the header "-- Up migration: ..." and "-- Down migration: see the other file". Nothing of it ran, and it was recorded as applied. Such markers may no longer leave out every statement.
+
 **Tests.** `in_every_form_the_whole_up_half_is_run_or_the_file_is_refused` and `what_is_in_doubt_is_refused_by_its_line`.

@@ -109,7 +109,15 @@ impl Script {
                 has_left_out = true;
             }
         }
-        Ok(script)
+        // A header may say where the undoing is, in the words of a marker.
+        let may_be_prose =
+            |it: &&Directive| it.marker.is_some_and(|it| it.tool == tool && !it.is_signed) && !is_up(it);
+        match directives.iter().find(may_be_prose).filter(|_| !has_run && !script.left_out.is_empty()) {
+            Some(down) => {
+                refuse(text, &down.place, "it seems to begin the undoing, so no statement would run")
+            }
+            None => Ok(script),
+        }
     }
 }
 
@@ -358,6 +366,10 @@ mod tests {
             (
                 "-- Up Migration\nSELECT 1;\n-- Down Migration\n-- Up migration 7 made it\nDROP TABLE t;",
                 "line 4: ",
+            ),
+            (
+                "-- Up migration: cents\n-- Down migration: see 1.down.sql\nSELECT 1;",
+                "so no statement would run",
             ),
             ("SELECT 1;\n-- DOWN\nDROP TABLE t;", "line 2: -- DOWN: it seems to divide"),
             (

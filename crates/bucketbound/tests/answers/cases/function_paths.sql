@@ -85,10 +85,10 @@ SELECT a.id FROM t a JOIN t b ON owed(a.id) = b.cents WHERE EXISTS (SELECT FROM 
 CREATE ROLE pathless_clerk; CREATE SCHEMA pathless_clerk AUTHORIZATION pathless_clerk; CREATE SCHEMA private
 CREATE TABLE public.marks AS SELECT 'public' AS place; CREATE TABLE private.marks AS SELECT 'private' AS place
 CREATE TABLE pathless_clerk.marks AS SELECT 'clerk' AS place; GRANT SELECT ON public.marks, pathless_clerk.marks TO PUBLIC
-CREATE FUNCTION public.plain() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE marks); END'
-CREATE FUNCTION public.closed() RETURNS text LANGUAGE plpgsql SET search_path = private, public AS 'BEGIN RETURN (TABLE marks); END'
+CREATE FUNCTION public.plain() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT place FROM marks); END'
+CREATE FUNCTION public.closed() RETURNS text LANGUAGE plpgsql SET search_path = private, public AS 'BEGIN RETURN (SELECT place FROM marks); END'
 CREATE FUNCTION public.lent() RETURNS text LANGUAGE plpgsql SECURITY DEFINER AS
-  'DECLARE before text := (TABLE marks); other text := public.closed(); BEGIN RETURN before || other || public.plain(); END'
+  'DECLARE before text := (SELECT place FROM marks); other text := public.closed(); BEGIN RETURN before || other || public.plain(); END'
 SET ROLE pathless_clerk
 SELECT plain(), lent(), closed(), plain()
 SET search_path = private, public

@@ -23,7 +23,7 @@ BEGIN; INSERT INTO t VALUES (9)
 SELECT act('jo')
 COMMIT
 BEGIN; INSERT INTO t VALUES (10)
-CREATE TEMP TABLE log (LIKE log)
+CREATE TEMP TABLE log (n int, actor text, shown text, application text)
 COMMIT
 SELECT * FROM public.log ORDER BY n
 SELECT * FROM log ORDER BY n
