@@ -197,7 +197,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [Stricter locks refuse four kinds of transaction](bug-stricter-locks-refuse-four-transactions.md) | open |
 | ownership | [A damaged batch or segment of a dead node kept all its databases out](bug-a-damaged-batch-stopped-every-database.md) | open |
 | ownership | [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md) | open |
-| ownership | [A clean shutdown ends the listeners of an idle database](bug-a-shutdown-ends-an-idle-databases-listeners.md) | open |
 | failover | [Healthy nodes are replaced, and storms only count it](bug-healthy-nodes-are-replaced.md) | open |
 | failover | [One slow link stops payments](bug-one-slow-link-stops-payments.md) | open |
 | failover | [Waits that miss their bars on a busy host](bug-waits-on-a-busy-host.md) | open |
@@ -206,7 +205,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [A COPY of scattered keys outgrows its node](bug-a-spilling-copy-kept-unchanged-pages.md) | open |
 | storage | [A tiny node outgrows its memory](bug-a-tiny-node-outgrows-its-memory.md) | open |
 | storage | [Four cases that the fixes for damage and erasure left](bug-what-damage-and-size-still-keep.md) | open |
-| history | [A transaction that cannot move reads behind the position that it was told](bug-a-transaction-that-cannot-move-reads-behind-its-position.md) | open |
 | history | [The clock stops while the bucket refuses every LIST](bug-the-clock-stops-while-listings-fail.md) | open |
 | history | [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md) | open |
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
@@ -216,7 +214,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [Small differences that give no error](bug-small-differences-that-give-no-error.md) | open |
 | sql | [Two locks are accepted and exclude nobody](bug-two-locks-exclude-nobody.md) | open |
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
-| sessions | [A listener of the fleet misses channels that have a dot](bug-a-listener-of-the-fleet-misses-dotted-channels.md) | open |
 | sessions | [RETURNING locks nothing before an advisory lock in a first query](bug-returning-in-a-first-query-locks-nothing.md) | open |
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
@@ -258,6 +255,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | ownership | [A purge published a snapshot after the one that a handover's lease named](bug-a-purge-outran-a-handover.md) | fixed |
 | ownership | [A database was lost because a damaged one had had its name](bug-a-recreated-database-was-lost-after-damage.md) | fixed |
 | ownership | [After a restart of every node, one node's takeovers starved](bug-a-restart-starved-one-node.md) | fixed |
+| ownership | [A clean shutdown ended the listeners of an idle database](bug-a-shutdown-ends-an-idle-databases-listeners.md) | fixed |
 | ownership | [A database whose last owner's log was unreadable could not be dropped](bug-an-unreadable-log-could-not-be-fenced.md) | fixed |
 | failover | [A heartbeat that lands late prolongs a dead node's lease](bug-a-late-heartbeat-prolongs-a-dead-nodes-lease.md) | fixed |
 | failover | [A log on a slow server kept its databases out](bug-a-log-stayed-on-a-slow-server.md) | fixed |
@@ -319,11 +317,14 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [A longer retention brought back moments that had been refused](bug-a-longer-retention-brought-back-erased-rows.md) | fixed |
 | history | [Dropping a damaged template destroyed its sound copies](bug-a-lost-manifest-unpins-its-pages.md) | fixed |
 | history | [A lost slot served a consumer that was ahead of it](bug-a-lost-slot-served-again.md) | fixed |
+| history | [A poll was stopped by rows that it did not want](bug-a-poll-was-stopped-by-rows-that-it-did-not-want.md) | fixed |
 | history | [A polled slot passed changes that nobody got](bug-a-polled-slot-passed-changes-that-nobody-got.md) | fixed |
 | history | [A quiet merchant's slot was lost under a consumer that had every change](bug-a-quiet-merchants-slot-was-lost.md) | fixed |
 | history | [A renamed publication's subscriber skipped changes](bug-a-renamed-publication-skipped-changes.md) | fixed |
+| history | [A slot outlived its database](bug-a-slot-outlived-its-database.md) | fixed |
 | history | [A stream never stored its position again once its node had been replaced](bug-a-stream-never-stored-its-position-again.md) | fixed |
 | history | [A stream's read stood still while it waited for something else](bug-a-streams-read-stood-still.md) | fixed |
+| history | [A transaction that could not move read behind the position that it was told](bug-a-transaction-that-cannot-move-reads-behind-its-position.md) | fixed |
 | history | [An erased merchant's rows stayed in the bucket, and in exports](bug-an-erased-merchant-stays.md) | fixed |
 | history | [Debezium missed the commits between its snapshot and its stream](bug-debezium-missed-commits-after-its-snapshot.md) | fixed |
 | history | [Debezium published 0 for NULL after DROP NOT NULL](bug-debezium-turned-null-into-zero.md) | fixed |
@@ -340,6 +341,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [A sequence's past changed when its database changed owner](bug-past-of-a-sequence-changes.md) | fixed |
 | history | [A large transaction's rows had positions before the last one's end](bug-positions-of-two-transactions-overlapped.md) | fixed |
 | history | [The feed missed partitions, and a renamed backlog, from before an upgrade was finished](bug-the-feed-misses-partitions-during-an-upgrade.md) | fixed |
+| history | [The feed waited without a bound](bug-the-feed-waited-without-a-bound.md) | fixed |
 | history | [The fleet's feed was silent about a copy, a drop and a narrowed publication](bug-the-fleets-feed-is-silent-about-three-things.md) | fixed |
 | history | [The fleet's feed left out tables that its publication named](bug-the-fleets-feed-left-out-published-tables.md) | fixed |
 | history | [`verify` passed a copy whose past could not be read](bug-verify-overlooked-a-copys-origin.md) | fixed |
@@ -433,6 +435,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A handover failed a transaction that no longer held a lock](bug-a-handover-failed-a-transaction-that-held-no-lock.md) | fixed |
 | sessions | [A cursor WITH HOLD missed rows that its transaction deleted](bug-a-held-cursor-missed-what-its-transaction-deleted.md) | fixed |
 | sessions | [A job that was given back cost its worker the next one](bug-a-job-that-was-given-back-cost-the-next.md) | fixed |
+| sessions | [A listener of the fleet missed channels that have a dot](bug-a-listener-of-the-fleet-misses-dotted-channels.md) | fixed |
 | sessions | [A long load waited for newcomers to catch up](bug-a-long-load-waited-for-newcomers.md) | fixed |
 | sessions | [A query that asked about its session lost its notification](bug-a-notification-beside-a-session-function-was-dropped.md) | fixed |
 | sessions | [A procedure across databases ignored advisory locks](bug-a-procedure-across-databases-ignored-advisory-locks.md) | fixed |
@@ -454,6 +457,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [COPY reported success and stored other rows than its file held](bug-copy-drops-rows.md) | fixed |
 | sessions | [COPY passed over a header without reading it](bug-copy-passed-over-a-header-unread.md) | fixed |
 | sessions | [One merchant's cursors filled the cache's disk](bug-cursors-filled-the-cache-disk.md) | fixed |
+| sessions | [Debezium's incremental snapshot skipped a busy table](bug-debezium-skipped-a-busy-table.md) | fixed |
 | sessions | [Deferred triggers warned nobody](bug-deferred-triggers-warned-nobody.md) | fixed |
 | sessions | [An error followed ParseComplete and BindComplete](bug-error-followed-bind-complete.md) | fixed |
 | sessions | [One merchant's listeners stalled its neighbours](bug-listeners-stalled-a-neighbour.md) | fixed |
@@ -505,6 +509,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [A backlog was too large to follow](bug-a-backlog-was-too-large-to-follow.md) | fixed |
 | operations | [A repeated backup passed, though its target had lost objects](bug-a-backup-trusted-its-target.md) | fixed |
 | operations | [A command could crash as it ended](bug-a-command-crashed-as-it-ended.md) | fixed |
+| operations | [`import --follow` showed half a payment, in two ways](bug-a-follower-showed-half-a-payment.md) | fixed |
 | operations | [A hung cache disk kept a node from starting](bug-a-hung-disk-kept-a-node-from-starting.md) | fixed |
 | operations | [`migrate` could build a large index and leave no line in the ledger](bug-a-large-migration-left-no-line.md) | fixed |
 | operations | [A remark in a Down half began an Up half](bug-a-remark-in-a-down-half-began-an-up-half.md) | fixed |

@@ -1,10 +1,13 @@
-# A listener of the fleet misses channels that have a dot
+# A listener of the fleet missed channels that have a dot
 
-Kind: bug. Area: sessions. Status: open.
+Kind: bug. Area: sessions. Status: fixed.
 
-An independent test of notifications, run by a model, found that `LISTEN "invoice.paid"` on `postgres` succeeds, and hears no merchant. So does a name with its database that is over 63 bytes.
+An independent test of notifications, run by a model, found that `LISTEN "invoice.paid"` on `postgres` succeeded, and heard no merchant. So did a name with its database that was over 63 bytes.
 
-There a dot follows a database's name, so that no merchant can notify in another's. Delivering such a channel from every database would let `m2` be heard by a listener on `"m1.outbox"`.
-Refusing a name whose first part is no database would stop `postgres` from using such channels itself, and from listening for a merchant that is yet to be created. A form for all databases would be a new feature. None has been built.
+A dot was always taken to follow a database's name, so that `m2` could not be heard by a listener on `"m1.outbox"`. Now it is taken so only if there is such a database, and the role has a grant on it.
+The session asks at LISTEN, and again before it passes on such a notification, at most every 2 s. Once the answer is yes it stays so. A notification always comes under its own database's name, so none is forged meanwhile.
+A long name is compared as LISTEN has cut it.
 
-The test is `known_bug_a_listener_of_the_fleet_misses_a_channel_with_a_dot`.
+Refusing a name whose first part is no database would have stopped listeners for a merchant that is yet to be created.
+
+The test is `a_dot_names_a_database_only_if_there_is_one`.

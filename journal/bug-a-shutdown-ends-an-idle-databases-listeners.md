@@ -1,13 +1,12 @@
-# A clean shutdown ends the listeners of an idle database
+# A clean shutdown ended the listeners of an idle database
 
-Kind: bug. Area: ownership. Status: open.
+Kind: bug. Area: ownership. Status: fixed.
 
 Found by an independent test of a3d88760, run by a model.
 
-**How it shows.** A worker listens on a database that nobody has used for some seconds. That database's node shuts down cleanly, and the worker's connection to another node ends. No notification is missed in silence.
+A worker listened on a database that nobody had used for some seconds. That database's node shut down cleanly, and the worker's connection to another node ended.
 
-**Cause.** A leaving node hands over only the groups that are in use, and `shard/placement.rs` does not count listeners as use. The listener's node then takes the exit for a death.
+A leaving node handed over only the groups that were in use, and the listener's node took its exit for a death. It now also hands over the groups that were polled in the last 20 s, after the busy ones.
+Counting a poll as a use would have kept every such database open, and moved it whenever a node joined.
 
-**What is left to try.** No fix has been tried. Count a group that is being polled as in use.
-
-**Test.** `known_bug_a_shutdown_ends_the_listeners_of_an_idle_database`.
+The test is `the_listeners_of_an_idle_database_outlast_a_shutdown`.

@@ -9,4 +9,3 @@ Each was listed as a difference or a limit. An independent reading of a3d88760, 
 | Rare regular expressions match differently | [A second look at answers](a-second-look-at-answers.md) | None |
 | Two merchants' ranges of oids can overlap | [The oid of a type](bug-the-oid-of-a-type-was-read-in-another-merchant.md) | None |
 | Two transactions can share a `txid_current()` | It is made of the time and 11 bits of the session's process | None |
-| A resumed `import --follow` shows half a payment until it has caught up | [The check of import](the-check-of-import-partitions-and-the-scheduler.md) | None |

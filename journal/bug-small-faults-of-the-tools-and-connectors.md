@@ -10,5 +10,3 @@ The last was found by reading, and the others by independent tests of the tools 
 | A new node that only waits beside 0.1.0 has already raised the format, so a node of 0.1.0 cannot restart | `adopt_format` comes before the conversion has outwaited the old nodes | Raise it after that wait, and look once more |
 | After the cluster's key is changed, `backup` refuses its target | The key's fingerprint is how a target knows its source | Give the cluster an identity of its own |
 | A database that is damaged in both buckets stops every backup, and the error says that the target has its last good copy | `leave_out` does not look at what the check of the target has found | Leave such a database out, and name both damages |
-| Debezium's incremental snapshot skips a busy table, with one warning | It reads a chunk and writes a watermark in one transaction, which gets 40001, and it does not retry | It follows from running every level as serializable |
-| On a node that was paused and replaced, the loops of `gateway/listener.rs`, `gateway/feed.rs`, `load_window` and `take_slot` retry a refusal that will never pass | They do not ask `front::may_pass` | Have them ask it |

@@ -314,6 +314,12 @@ pub trait Transaction: Send + 'static {
         async {}
     }
 
+    /// Its later statements see every commit up to this moment, which every node's clock has passed. They get 40001 if its
+    /// answers so far are not true there.
+    fn read_on_from(&mut self, _moment: i64, _: &Cancel) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+
     /// A mark for `rollback_to`, which may be used any number of times. Those made since `outer`, or with `None` all
     /// others, have been released.
     fn savepoint(&mut self, outer: Option<u32>) -> u32;

@@ -39,7 +39,7 @@ pub use backend::{
     Backend, CONFLICT, Ending, OUTLIVED, Outcome, Reads, Routed, Terms, Transaction, may_pass,
 };
 pub use cancel::{Cancel, Interrupt};
-pub use feed::{Commit, Feed, Scope, Window, slot_is_lost};
+pub use feed::{Commit, Feed, PATIENCE, Scope, Window, slot_is_lost};
 use host::{Debts, Host, TenantThreads};
 pub use listener::{Heard, Interest, Listener};
 pub use lobby::Arrival;

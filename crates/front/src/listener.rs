@@ -24,11 +24,17 @@ impl Interest {
         self.databases.as_ref().is_none_or(|only| only.contains(database))
     }
 
+    /// A session leaves out some more of these, if the channel names another database.
     pub fn wants(&self, database: &str, channel: &str) -> bool {
-        // Otherwise one merchant could notify in another's name.
-        let is_plain = !self.names_databases || database == sql::ALWAYS_THERE || !channel.contains('.');
-        is_plain && self.channels.contains(channel)
-            || self.names_databases && self.channels.contains(&*format!("{database}.{channel}"))
+        self.channels.contains(channel) || self.names(database, channel)
+    }
+
+    /// Whether it asks for this channel of this very database. LISTEN has cut that name short, as it does any.
+    pub fn names(&self, database: &str, channel: &str) -> bool {
+        self.names_databases && {
+            let name = format!("{database}.{channel}");
+            self.channels.contains(&name[..name.floor_char_boundary(values::MAX_NAME_BYTES)])
+        }
     }
 }
 

@@ -174,20 +174,33 @@ fn a_merchants_listeners_take_turns_and_its_neighbours_do_not_wait_for_them() {
 }
 
 #[test]
-#[should_panic(expected = "it is neither heard nor refused")]
-fn known_bug_a_listener_of_the_fleet_misses_a_channel_with_a_dot() {
+fn a_dot_names_a_database_only_if_there_is_one() {
     on_one_node(60 * SECOND, async |cluster| {
-        let mut platform = cluster.log_in(0).await.unwrap();
-        if platform.query("LISTEN \"invoice.paid\"").await.is_ok() {
-            assert_eq!(ask(cluster, "SET search_path = shop; NOTIFY \"invoice.paid\"").await, "");
-            assert_ne!(heard(cluster, &mut platform).await, "", "it is neither heard nor refused");
-        }
+        let notify = async |database: &str, channel: &str| {
+            assert_eq!(
+                ask(cluster, &format!("SET search_path = {database}; NOTIFY \"{channel}\"")).await,
+                ""
+            );
+        };
+        let mut platform = listener(cluster, "postgres", "postgres", "\"invoice.paid\"").await;
+        notify("shop", "invoice.paid").await;
+        assert_eq!(heard(cluster, &mut platform).await, "shop.invoice.paid=");
+
+        assert_eq!(ask(cluster, "CREATE DATABASE invoice").await, "");
+        cluster.sleep(2 * SECOND).await;
+        notify("shop", "invoice.paid").await;
+        notify("invoice", "paid").await;
+        assert_eq!(heard(cluster, &mut platform).await, "invoice.paid=");
+
+        let long = "é".repeat(31);
+        let mut platform = listener(cluster, "postgres", "postgres", &format!("\"invoice.{long}\"")).await;
+        notify("invoice", &long).await;
+        assert_eq!(heard(cluster, &mut platform).await, format!("invoice.{long}="));
     });
 }
 
 #[test]
-#[should_panic(expected = "a shutdown ended a listener of another node")]
-fn known_bug_a_shutdown_ends_the_listeners_of_an_idle_database() {
+fn the_listeners_of_an_idle_database_outlast_a_shutdown() {
     one_node::on_the_first_of(2, 60 * SECOND, async |cluster| {
         cluster.join(1).await;
         cluster.sleep(5 * SECOND).await;
@@ -200,9 +213,10 @@ fn known_bug_a_shutdown_ends_the_listeners_of_an_idle_database() {
                 cluster.sleep(5 * SECOND).await;
                 assert_eq!(ask(cluster, &format!("SET search_path = {name}; NOTIFY outbox")).await, "");
                 let told = heard(cluster, &mut worker).await;
-                assert_ne!(told, "closed", "a shutdown ended a listener of another node");
+                assert_eq!(told, "outbox=", "a shutdown ended a listener of another node");
                 return;
             }
         }
+        panic!("the second node has no database");
     });
 }

@@ -356,3 +356,32 @@ async fn a_slot_that_is_ahead_of_the_cluster_is_not_followed() -> Result<()> {
     assert_eq!(both.there(LEFT_AT_SOURCE).await?, "0,0");
     Ok(())
 }
+
+async fn two_followed_merchants() -> Result<(Move, Run)> {
+    let both = Move::with_merchants(2).await?;
+    both.there(&for_merchants(2, "ALTER TABLE @.entries ADD PRIMARY KEY (id)")).await?;
+    let run = both.follow(FOLLOW).await;
+    Ok((both, run))
+}
+
+#[tokio::test]
+async fn a_resumed_load_says_that_it_follows_only_once_its_databases_agree() -> Result<()> {
+    let (both, run) = two_followed_merchants().await?;
+    run.kill().await;
+    both.there("INSERT INTO m1.balances SELECT generate_series(2, 50000), 0").await?;
+    both.there(&payment(1, 2, 7)).await?;
+    both.here("postgres", "DROP DATABASE m2").await?;
+    both.follow(FOLLOW).await.kill().await;
+    assert_eq!(both.here("postgres", &for_merchants(2, "SELECT count(*) FROM @.entries")).await?, "1,1");
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_half_is_applied_of_a_payment_that_misses_a_row() -> Result<()> {
+    let (both, run) = two_followed_merchants().await?;
+    both.here("m2", "DELETE FROM balances").await?;
+    both.there(&payment(1, 2, 7)).await?;
+    run.ended().await.exits(1).says("m2 lacks a row");
+    assert_eq!(both.here("m1", "SELECT count(*) FROM entries").await?, "0");
+    Ok(())
+}

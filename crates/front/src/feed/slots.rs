@@ -125,6 +125,10 @@ pub async fn list(backend: &mut impl Backend, database: Option<&str>) -> Result<
     Ok(run(backend, vec![query]).await?.iter().flat_map(rows).map(slot).collect())
 }
 
+pub fn forgetting(database: &str) -> Routed {
+    routed(Effect::Write, "DELETE FROM slots WHERE database = $1", &[database])
+}
+
 impl Slot {
     pub fn is_made_by(&self, role: &Role) -> bool {
         self.role == *role.name && self.role_key.is_none_or(|key| key == role.key())

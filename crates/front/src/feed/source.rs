@@ -60,7 +60,7 @@ pub enum Scope {
     Fleet(Arc<[String]>),
 }
 
-/// Each of these waits for as long as the cluster is in trouble, and may be dropped.
+/// Each of these waits with [`PATIENCE`] while the cluster is in trouble, and may be dropped.
 pub trait Feed: Send + Sync {
     /// The present, for a new slot: every later change will be in the feed. The window has no commits.
     fn begin(&mut self, scope: Scope) -> BoxFuture<'_, Result<Window>>;

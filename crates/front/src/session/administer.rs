@@ -124,6 +124,9 @@ impl<B: Backend> Session<'_, B> {
             let hint = "That name stands for an empty database. Restore a dump of it under another.";
             return Err(SqlError::unsupported(format_args!("copying a database called {template}"), hint));
         }
+        if query.drops_database {
+            Box::pin(self.drop_slots_of(database)).await?;
+        }
         if query.drops_database && (self.block.changes_roles || self.backend.exists(ROLES_DATABASE).await?) {
             self.begin_changing_roles()?;
             store::forgetting(database).into_iter().try_for_each(|it| self.defer(it, Reply::Silent))?;

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use sql::{ALWAYS_THERE, Statement};
 use values::{Result, SqlError, SqlState, fail};
 
-use super::{Origin, Session};
+use super::{Origin, Session, dotted::Dotted};
 use crate::{
     Backend, Heard, Interest, Listener, Routed, UNCOUNTED_BYTES, backend::unanswered, roles::Access,
 };
@@ -27,6 +27,7 @@ pub struct Listening {
     listener: Box<dyn Listener>,
     /// In a transaction, it has every channel that the session may be left with.
     interest: Interest,
+    dotted: Dotted,
     /// What the client has yet to be told.
     heard: Vec<Heard>,
     /// The session has committed a write since it last caught up.
@@ -75,7 +76,12 @@ impl<B: Backend> Session<'_, B> {
                 fail!(LIMIT_EXCEEDED, "a session may listen on at most {MAX_CHANNELS} channels");
             }
             // It catches up first, or it would hear what was said on this channel before.
-            let listening = self.find_place().await?;
+            self.find_place().await?;
+            let (listening, now) =
+                (self.listening.as_mut().expect("it has its place"), self.front.host.now());
+            if interest.names_databases {
+                listening.dotted.names_a_database(&mut self.backend, &interest, channel, now).await?;
+            }
             listening.listener.ask_for(interest.clone());
             listening.interest = interest;
         }
@@ -86,12 +92,13 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// Takes the session's listener to the present, or starts one there.
-    async fn find_place(&mut self) -> Result<&mut Listening> {
+    async fn find_place(&mut self) -> Result<()> {
         let (host, database) = (&self.front.host, self.sees_schemas().then(|| self.own.clone()));
         if let Some(mut listening) = self.listening.take() {
             // If it has lost its place, it will say so again once the session is idle.
             host.timeout(PATIENCE, listening.catch_up()).await;
-            return Ok(self.listening.insert(listening));
+            self.listening = Some(listening);
+            return Ok(());
         }
         let (interest, limit) = (self.interest(), self.time_limit());
         let begin = async {
@@ -99,6 +106,7 @@ impl<B: Backend> Session<'_, B> {
             let mut listening = Listening {
                 listener,
                 interest,
+                dotted: Dotted::default(),
                 heard: Vec::new(),
                 may_have_notified: false,
                 was_woken: false,
@@ -112,7 +120,8 @@ impl<B: Backend> Session<'_, B> {
                 why = self.cancel.wait() => Err(why.clone()),
             }
         });
-        Ok(self.listening.insert(self.watch.limit(limit, &self.cancel, begin).await?))
+        self.listening = Some(self.watch.limit(limit, &self.cancel, begin).await?);
+        Ok(())
     }
 
     /// `None` stands for all.
@@ -170,13 +179,20 @@ impl<B: Backend> Session<'_, B> {
         let interest = self.interest();
         for heard in std::mem::take(&mut listening.heard) {
             let Heard { database, channel, .. } = &heard;
-            if interest.wants(database, channel) && self.may_hear(database, heard.identity).await? {
-                let is_own = self.sees_schemas() || **database == *ALWAYS_THERE;
+            let (is_own, now) = (self.sees_schemas() || **database == *ALWAYS_THERE, self.front.host.now());
+            // One merchant must not be heard by a listener to another. If that cannot be asked, the last answer stands.
+            let is_wanted = interest.wants(database, channel)
+                && (is_own
+                    || interest.names(database, channel)
+                    || listening.dotted.names_a_database(&mut self.backend, &interest, channel, now).await
+                        != Ok(true));
+            if is_wanted && self.may_hear(database, heard.identity).await? {
                 let channel = if is_own { channel.to_string() } else { format!("{database}.{channel}") };
                 self.replies.notification(heard.process, &channel, &heard.payload);
             }
         }
         if listening.interest != interest {
+            listening.dotted.keep_only(&interest);
             listening.listener.ask_for(interest.clone());
             listening.interest = interest;
         }

@@ -21,6 +21,7 @@ mod catalog;
 mod control;
 mod copying;
 mod cursor;
+mod dotted;
 mod express;
 mod extended;
 mod fairness;

@@ -36,6 +36,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// The same for a position or a [quiet](Quiet) stretch that has only kept up with the time, and for a sign of life.
 const IDLE_EVERY: Duration = Duration::from_secs(10);
 const MAX_FETCHED_BYTES: usize = 32 << 20;
+/// What a message counts for beside its bytes.
+const FETCHED_ROW_BYTES: usize = 32;
 
 #[derive(Default)]
 pub struct Replication {
@@ -443,7 +445,8 @@ impl<B: Backend> Session<'_, B> {
         confirms: bool,
     ) -> Result<Vec<Vec<Value>>> {
         let mut stream = self.open_stream(slot, Lsn(0), options).await?;
-        let fetched = self.fetch_up_to(&mut stream, limits).await;
+        // One who peeks, or names an end, may move the slot there next.
+        let fetched = self.fetch_up_to(&mut stream, limits, confirms && limits.0.is_none()).await;
         if confirms && fetched.is_ok() {
             self.replication.fetched.push((stream.slot, stream.from));
             return fetched;
@@ -451,27 +454,29 @@ impl<B: Backend> Session<'_, B> {
         self.let_go_of_slot(&mut stream.slot).await.and(fetched)
     }
 
+    /// Adds the next transaction's messages to `rows`, and their size to `bytes`.
     async fn fetch_transaction(
         &mut self,
         stream: &mut Stream,
         rows: &mut Vec<Vec<Value>>,
-        budget: &mut usize,
+        bytes: &mut usize,
     ) -> Result<()> {
-        let mut sink = |at: Lsn, id: u32, parts: [&[u8]; 2]| {
-            // A table's description has no position of its own.
-            let at = rows
-                .last()
-                .filter(|_| at == Lsn(0))
-                .map_or_else(|| at.into(), |last: &Vec<Value>| last[0].clone());
-            rows.push(vec![at, i64::from(id).into(), Value::Bytes(parts.concat())]);
-        };
         let commit = stream.encoder.next_commit();
         while stream.encoder.next_commit() == commit {
             while stream.encoder.lacks().is_some() {
                 self.supply_encoder(stream).await?;
             }
-            stream.encoder.spell(budget, stream.bypasses_row_security, &mut sink)?;
-            if *budget == 0 {
+            let mut sink = |at: Lsn, id: u32, parts: [&[u8]; 2]| {
+                // A table's description has no position of its own.
+                let at = rows
+                    .last()
+                    .filter(|_| at == Lsn(0))
+                    .map_or_else(|| at.into(), |last: &Vec<Value>| last[0].clone());
+                *bytes += FETCHED_ROW_BYTES + parts[0].len() + parts[1].len();
+                rows.push(vec![at, i64::from(id).into(), Value::Bytes(parts.concat())]);
+            };
+            stream.encoder.spell(&mut { TURN_BYTES }, stream.bypasses_row_security, &mut sink)?;
+            if *bytes > MAX_FETCHED_BYTES {
                 let message = format!("one call may fetch {} MiB of changes", MAX_FETCHED_BYTES >> 20);
                 return Err(SqlError::new(SqlState::LIMIT_EXCEEDED, message)
                     .with_hint("Ask for fewer, or use START_REPLICATION."));
@@ -480,12 +485,14 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
+    /// With `may_stop_short`, it gives the transactions before one that it cannot give, and leaves that to the next call.
     async fn fetch_up_to(
         &mut self,
         stream: &mut Stream,
         (up_to, most): (Option<Lsn>, Option<usize>),
+        may_stop_short: bool,
     ) -> Result<Vec<Vec<Value>>> {
-        let (mut feed, mut rows, mut budget) = (self.backend.feed()?, Vec::new(), MAX_FETCHED_BYTES);
+        let (mut feed, mut rows, mut bytes) = (self.backend.feed()?, Vec::new(), 0);
         loop {
             let mut window = self
                 .unless_stopped(feed.read(stream.encoder.scope(), stream.from.passed_stamp(), false))
@@ -498,10 +505,13 @@ impl<B: Backend> Session<'_, B> {
                     return Ok(rows);
                 }
                 let earlier = rows.len();
-                match self.fetch_transaction(stream, &mut rows, &mut budget).await {
+                match self.fetch_transaction(stream, &mut rows, &mut bytes).await {
                     Ok(()) => {}
-                    // Its consumer is told to pass this transaction, so it must have had those before.
-                    Err(error) if error.state == SqlState::CORRUPT && earlier > 0 => {
+                    Err(error)
+                        if may_stop_short
+                            && earlier > 0
+                            && [SqlState::CORRUPT, SqlState::LIMIT_EXCEEDED].contains(&error.state) =>
+                    {
                         rows.truncate(earlier);
                         return Ok(rows);
                     }

@@ -13,7 +13,7 @@ use sql::{
 };
 use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, Value, fail};
 
-use super::Session;
+use super::{Session, pending::Reply};
 use crate::{
     Backend, Inquiry, Scope, Transaction,
     feed::slots::{self, Quiet, Slot},
@@ -25,6 +25,9 @@ use crate::{
 const MAX_SLOTS: usize = 100;
 /// A session whose consumer has just hung up needs a commit to let go of its slot.
 const WAIT_FOR_HOLDER: Duration = Duration::from_secs(2);
+
+/// The `application_name` of the connection on which it takes snapshots.
+const DEBEZIUM: &str = "Debezium General";
 
 /// Whether the changes after a position are gone, given what [`Feed::oldest`](crate::Feed::oldest) says.
 fn is_gone(position: Lsn, slot: &Slot, (oldest, oldest_of_fleet): (u64, u64)) -> bool {
@@ -323,12 +326,12 @@ impl<B: Backend> Session<'_, B> {
         Ok(match call {
             SlotCall::Present => {
                 let position = self.present_position().await?;
-                self.read_on_from_the_present().await?;
+                self.read_on_from(position).await;
                 vec![vec![position.into()]]
             }
             SlotCall::Create { slot, plugin, is_temporary } => {
                 let position = self.create_slot(slot, plugin, *is_temporary).await?;
-                self.read_on_from_the_present().await?;
+                self.read_on_from(position).await;
                 named(slot, position)
             }
             SlotCall::Drop(slot) => self.drop_slot(slot, false).await.map(|()| Vec::new())?,
@@ -353,19 +356,29 @@ impl<B: Backend> Session<'_, B> {
 
     /// For a transaction that is about to be told a position. Its client may copy the tables next and then
     /// follow the feed from there, as Debezium does. So its later reads must have every commit before that position.
-    async fn read_on_from_the_present(&mut self) -> Result<()> {
-        if !self.is_in_block() || self.as_of().is_some() {
-            return Ok(());
+    async fn read_on_from(&mut self, position: Lsn) {
+        if self.is_in_block() && self.as_of().is_none() {
+            let transaction = self.block.interactive.get_or_insert_with(|| self.backend.begin());
+            transaction.read_on_from(position.passed_stamp() as i64, &self.cancel).boxed().await;
         }
-        if self.sees_schemas() {
-            // This waits for the commits that are stamped already, and that a read would not see until they were stored.
-            let mut feed = self.backend.feed()?;
-            self.unless_stopped(feed.begin(Scope::Database(self.own.clone()))).await?;
+    }
+
+    /// Debezium reads a chunk of an incremental snapshot and then writes a watermark, in one transaction that it never retries.
+    /// The feed puts right the rows that have changed in between. So its reads are a transaction of their own.
+    pub(super) fn end_reads_before_a_watermark(&mut self) {
+        let has_only_read = !self.block.has_written && self.pending.is_empty() && self.block.savepoints == 0;
+        if has_only_read && self.settings.current.application_name() == DEBEZIUM {
+            self.block.interactive = None;
         }
-        if let Some(transaction) = &mut self.block.interactive {
-            transaction.catch_up(&self.cancel).boxed().await;
+    }
+
+    /// Goes before DROP DATABASE, in its transaction.
+    pub(super) async fn drop_slots_of(&mut self, database: &str) -> Result<()> {
+        match slots::list(&mut self.backend, Some(database)).await {
+            Ok(own) if !own.is_empty() => self.defer(slots::forgetting(database), Reply::Silent),
+            Err(error) if error.state != SqlState::CORRUPT => Err(error),
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     /// It is after every commit that has been acknowledged.

@@ -190,7 +190,7 @@ async fn grants_go_with_their_database() {
 async fn a_drop_makes_no_roles_and_sees_those_of_its_own_transaction() {
     let (server, mut wire) = Server::with_table().await;
     wire.check("Q DROP DATABASE m1", "C(DROP DATABASE) Z(I)").await;
-    assert_eq!(server.databases.take_calls(), "exists(pg_access) whole(pg_access,m1)");
+    assert_eq!(server.databases.take_calls(), "whole(pg_slots) exists(pg_access) whole(pg_access,m1)");
     wire.check(
         "Q CREATE DATABASE m2; CREATE ROLE first; GRANT ALL ON DATABASE m2 TO first; DROP SCHEMA m2",
         "C(CREATE DATABASE) C(CREATE ROLE) C(GRANT) C(DROP SCHEMA) Z(I)",

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use front::{Cancel, Feed, Scope, Window, slot_is_lost};
+use front::{Cancel, Feed, PATIENCE, Scope, Window, slot_is_lost};
 use futures::future::{BoxFuture, join_all};
 use host::{Instant, TICK};
 use protocol::{Following, GroupId, IncarnationId, ShardId, Timestamp};
@@ -44,14 +44,15 @@ impl Reader {
         Self { node, agreed: None, agrees_next_at: Instant::default(), span: Duration::MAX }
     }
 
-    /// `None`, after a pause, if it is worth trying again.
-    async fn settle<T>(&self, tried: Result<T, Refusal>) -> Option<Result<T, SqlError>> {
+    /// `None`, after a pause, if it is worth trying again. Each try goes through the node's present incarnation.
+    async fn settle<T>(&self, began: Instant, tried: Result<T, Refusal>) -> Option<Result<T, SqlError>> {
         match tried {
             Ok(done) => Some(Ok(done)),
             Err(Refusal::Failed(error)) if error.state == SqlState::INVALID_PARAMETER => {
                 Some(Err(slot_is_lost(TOO_OLD)))
             }
             Err(refusal @ (Refusal::Failed(_) | Refusal::NoSuchShard(_))) => Some(Err(refusal.into_error())),
+            Err(refusal) if self.node.shared.host.now() - began > PATIENCE => Some(Err(refusal.into_error())),
             Err(_) => {
                 self.node.shared.host.sleep(TICK).await;
                 None
@@ -132,8 +133,9 @@ impl Reader {
 impl Feed for Reader {
     fn begin(&mut self, scope: Scope) -> BoxFuture<'_, Result<Window, SqlError>> {
         Box::pin(async move {
+            let began = self.node.shared.host.now();
             loop {
-                if let Some(begun) = self.settle(self.try_to_begin(&scope).await).await {
+                if let Some(begun) = self.settle(began, self.try_to_begin(&scope).await).await {
                     return begun;
                 }
             }
@@ -142,9 +144,10 @@ impl Feed for Reader {
 
     fn read(&mut self, scope: Scope, after: u64, waits: bool) -> BoxFuture<'_, Result<Window, SqlError>> {
         Box::pin(async move {
+            let began = self.node.shared.host.now();
             loop {
                 let tried = self.try_to_read(&scope, Timestamp(after), waits).await;
-                if let Some(read) = self.settle(tried).await {
+                if let Some(read) = self.settle(began, tried).await {
                     return read;
                 }
             }
@@ -205,8 +208,14 @@ async fn of_groups(
 ) -> Result<Window, Refusal> {
     let mut unheard: Vec<(GroupId, Option<IncarnationId>)> = groups.map(|group| (group, None)).collect();
     let (mut commits, mut pause) = (Vec::new(), Duration::ZERO);
+    let (mut fewest, mut advanced_at) = (usize::MAX, node.shared.host.now());
     while !unheard.is_empty() {
         node.health.check()?;
+        if unheard.len() < fewest {
+            (fewest, advanced_at) = (unheard.len(), node.shared.host.now());
+        } else if node.shared.host.now() - advanced_at > PATIENCE {
+            return Err(Cause::Unreachable.into());
+        }
         let mut by_owner = BTreeMap::<_, Vec<_>>::new();
         for (group, holder) in unheard.drain(..) {
             let (owner, resolve) =

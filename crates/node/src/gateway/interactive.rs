@@ -10,16 +10,17 @@
 //! Even a transaction that ends in ROLLBACK must not read half a payment. Before its answers
 //! reveal a second shard, it takes a joint snapshot of all that it has seen, and compares again.
 
+mod floor;
 mod following;
 mod listing;
 mod moving;
 mod steps;
 mod windows;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use front::{Cancel, Outcome, Reads, Routed, Terms, Transaction, Unheard};
-use protocol::ShardId;
+use protocol::{ShardId, Timestamp};
 use sql::{Answer, Command, Description, Reservation, Shortage, Statement};
 use values::{SqlError, SqlState};
 
@@ -67,6 +68,15 @@ impl Touched {
     }
 }
 
+/// A moment that it may not read behind.
+struct Floor {
+    moment: Timestamp,
+    /// The shards whose commits up to that moment are known to be stored. A read would not see the others.
+    fixed: BTreeSet<ShardId>,
+    /// Whether what it had read already has been moved past that moment.
+    is_reached: bool,
+}
+
 pub struct Interactive {
     client: Client,
     token: Token,
@@ -87,6 +97,7 @@ pub struct Interactive {
     listing: Option<listing::Listing>,
     /// Its pins may be of a later moment than its listing.
     is_outdated: bool,
+    floor: Option<Floor>,
     /// The [guard](sql::advisory::guard) of the `setval` that is about to run.
     guard: Option<Routed>,
     unheard: Unheard,
@@ -111,6 +122,7 @@ impl Interactive {
             expected,
             listing: None,
             is_outdated: false,
+            floor: None,
             guard: None,
             unheard: Unheard::default(),
             spent: Duration::ZERO,
@@ -170,6 +182,9 @@ impl Interactive {
         self.check_on_course()?;
         let index = self.touch(&shard);
         self.touched[index].terms = terms;
+        if self.floor.is_some() {
+            Box::pin(self.reach_floor(&shard, cancel)).await?;
+        }
         loop {
             self.client.writers.promote(&mut statements);
             let again = statements.iter().any(Statement::is_undecided).then(|| statements.clone());
@@ -662,6 +677,10 @@ impl Transaction for Interactive {
         if self.listing.is_none() && self.touched.iter().any(|touched| touched.revealed) {
             self.pin_jointly(Vec::new(), Vec::new(), cancel).await.ok();
         }
+    }
+
+    async fn read_on_from(&mut self, moment: i64, cancel: &Cancel) {
+        self.set_floor(Timestamp::from_micros(moment), cancel).await;
     }
 
     /// A read of the past cannot go with the commit, so it runs first, and so does whatever comes before it.

@@ -59,7 +59,7 @@ pub struct Handovers {
     router: Arc<Router>,
     snapshotter: Arc<Snapshotter>,
     shards: Arc<Shards>,
-    notifier: Arc<Notifier>,
+    pub notifier: Arc<Notifier>,
 }
 
 impl Handovers {

@@ -5,7 +5,7 @@
 //! Nothing is stored. What cannot be handed out is owned up to: see [`Sequel`], and `gateway/listener.rs` for a node's death.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Bound,
     sync::Arc,
     time::Duration,
@@ -79,6 +79,7 @@ struct Database {
     bytes: usize,
     /// The last notification that is no longer kept, and its epoch.
     dropped: (u64, Epoch),
+    polled_at: Option<Instant>,
     changed: Arc<Notify>,
 }
 
@@ -234,6 +235,16 @@ impl Notifier {
         }
     }
 
+    /// The groups whose databases may have listeners, which can follow only a handover.
+    pub fn listened_to(&self, now: Instant) -> BTreeSet<GroupId> {
+        let state = self.state.lock();
+        let polled = state
+            .databases
+            .iter()
+            .filter(|(_, it)| it.polled_at.is_some_and(|at| now - at < 2 * WAIT_FOR_ONE));
+        polled.map(|(id, _)| id.group()).collect()
+    }
+
     /// Sends a group's listeners on from our `epoch` to the next lease.
     pub fn pass_on(&self, group: GroupId, epoch: Epoch, holder: IncarnationId, next: Epoch) {
         let mut state = self.state.lock();
@@ -251,7 +262,10 @@ impl Notifier {
     pub async fn answer(&self, mut poll: Poll) -> News {
         let (changed, wait) = match &poll.database {
             Some((id, _)) => {
-                (self.state.lock().databases.entry(id.clone()).or_default().changed.clone(), WAIT_FOR_ONE)
+                let mut state = self.state.lock();
+                let database = state.databases.entry(id.clone()).or_default();
+                database.polled_at = Some(self.host.now());
+                (database.changed.clone(), WAIT_FOR_ONE)
             }
             None => (self.changed.clone(), WAIT_FOR_ALL),
         };

@@ -287,7 +287,7 @@ impl Placement {
         strain::excess(ours, is_swamped, groups.collect(), others.collect(), || self.host.random()).collect()
     }
 
-    /// Takes no more groups, and gives away those that are in use, busiest first.
+    /// Takes no more groups, and gives away those that are in use or listened to, busiest first.
     pub async fn hand_everything_over(self: &Arc<Self>) {
         // Requests would otherwise find us by way of each shard's next home, and so depend on that node too.
         let held = Vec::from_iter(self.shards.groups.held().iter().map(|group| group.id));
@@ -297,6 +297,10 @@ impl Placement {
         let now = self.host.now();
         let mut groups = self.active_groups(now);
         groups.sort_by_key(|it| Reverse(it.work.rate as u32));
+        let mut listened_to = self.handovers.notifier.listened_to(now);
+        groups.iter().for_each(|it| _ = listened_to.remove(&it.group.id));
+        let idle = listened_to.into_iter().filter_map(|id| self.shards.groups.get(id));
+        groups.extend(idle.map(|group| Active { group, work: Work::default(), shards: 1 }));
         let leave = |group: Arc<Group>| async move {
             // A rewind can spoil an attempt.
             for attempt in 0..3 {

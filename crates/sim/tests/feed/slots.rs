@@ -292,17 +292,126 @@ fn a_stream_whose_node_was_replaced_stores_its_position_and_lets_go_of_its_slot(
 }
 
 #[test]
-#[should_panic(expected = "it has read neither the row nor an error")]
-fn known_bug_a_transaction_that_cannot_move_reads_behind_the_position_that_it_was_told() {
+fn a_transaction_that_cannot_move_to_its_position_reads_no_more() {
     on_one_node(100 * SECOND, async |cluster| {
         let mut copier = cluster.log_in_to(0, "shop").await.unwrap();
-        copier.query("BEGIN; SELECT count(*) FROM balance").await.unwrap();
-        assert_eq!(ask(cluster, PAY).await, "");
-        let counted = async {
-            copier.query("SELECT pg_current_wal_lsn()").await?;
-            copier.query("SELECT count(*) FROM balance").await
-        };
-        let is_stale = counted.await.is_ok_and(|it| it[0].rows[0].text(0) == Some("1"));
-        assert!(!is_stale, "it has read neither the row nor an error");
+        for (first, due) in
+            [("SELECT count(*) FROM balance", "40001"), ("SELECT datname FROM pg_database", "3")]
+        {
+            copier.query(&format!("BEGIN; {first}")).await.unwrap();
+            assert_eq!(ask(cluster, PAY).await, "");
+            copier.query("SELECT pg_current_wal_lsn()").await.unwrap();
+            let counted = copier.query("SELECT count(*) FROM balance").await;
+            assert_eq!(
+                counted.as_ref().map_or_else(|it| it.code(), |it| it[0].rows[0].text(0)),
+                Some(due),
+                "{first}"
+            );
+            copier.query("ROLLBACK").await.unwrap();
+        }
     });
+}
+
+#[test]
+fn only_debeziums_watermark_commits_after_its_chunk_has_changed() {
+    on_one_node(100 * SECOND, async |cluster| {
+        assert_eq!(ask(cluster, "CREATE TABLE shop.signals (kind text)").await, "");
+        for (application, refusal) in [("ledger", Some("40001")), ("Debezium General", None)] {
+            let mut client = cluster.log_in_to(0, "shop").await.unwrap();
+            client.query(&format!("SET application_name = '{application}'")).await.unwrap();
+            client.query("BEGIN; SELECT * FROM balance").await.unwrap();
+            assert_eq!(ask(cluster, PAY).await, "");
+            let closed = async {
+                client.query("INSERT INTO signals VALUES ('snapshot-window-close')").await?;
+                client.query("COMMIT").await
+            };
+            assert_eq!(closed.await.as_ref().err().and_then(|it| it.code()), refusal);
+        }
+        assert_eq!(ask(cluster, "SELECT count(*) FROM shop.signals").await, "1");
+    });
+}
+
+#[test]
+fn a_databases_slots_go_with_it() {
+    on_one_node(100 * SECOND, async |cluster| {
+        for database in ["shop", "mill"] {
+            assert_eq!(ask_as(cluster, "postgres", database, CREATE).await, "slot");
+        }
+        assert_eq!(ask(cluster, "BEGIN; DROP DATABASE mill; ROLLBACK; DROP DATABASE shop").await, "");
+        assert_eq!(ask(cluster, "SELECT database FROM pg_replication_slots").await, "mill");
+    });
+}
+
+#[test]
+fn a_poll_gets_through_a_backlog_that_is_too_large_for_one_call() {
+    on_one_node(SECOND, async |cluster| {
+        let shop = async |sql: &str| ask_as(cluster, "postgres", "shop", sql).await;
+        let tables = "CREATE TABLE notes (note text); CREATE PUBLICATION feed FOR TABLE balance; \
+            CREATE PUBLICATION bulk FOR TABLE notes";
+        let of_bulk = |sql: &str| sql.replace("'slot'", "'bulk'").replace("'feed'", "'bulk'");
+        assert_eq!(
+            [shop(tables).await, shop(CREATE).await, shop(&of_bulk(CREATE)).await],
+            ["", "slot", "bulk"]
+        );
+        for _ in 0..40 {
+            assert_eq!(ask(cluster, "INSERT INTO shop.notes VALUES (repeat('x', 1 << 20))").await, "");
+        }
+        assert_eq!([ask(cluster, PAY).await, shop(INSERTS).await], ["", "1"]);
+        let poll = of_bulk(INSERTS);
+        let peek = poll.replace("slot_get", "slot_peek");
+        assert_eq!([shop(&peek).await, shop(&poll).await, shop(&poll).await], ["54000", "31", "9"]);
+    });
+}
+
+#[test]
+fn a_wait_for_a_slot_ends_though_its_node_was_replaced() {
+    on_the_first_of(3, 100 * SECOND, async |cluster| {
+        cluster.join(1).await;
+        cluster.join(2).await;
+        assert_eq!(
+            [ask(cluster, PUBLISH).await, ask_as(cluster, "postgres", "shop", CREATE).await],
+            ["", "slot"]
+        );
+        let mut holder = consume(cluster, "postgres", "shop").await;
+        holder.next().await.unwrap();
+        let mut waiter = cluster.log_in_to(1, "shop").await.unwrap();
+        let replace = async {
+            cluster.sleep(SECOND).await;
+            cluster.pause(1);
+            cluster.denounce(1);
+            drop(holder);
+            cluster.sleep(5 * SECOND).await;
+            cluster.wake(1);
+        };
+        let wait =
+            cluster.world.timeout(15 * SECOND, waiter.query("SELECT pg_drop_replication_slot('slot')"));
+        let (dropped, ()) = futures::join!(wait, replace);
+        let refusal = dropped.expect("it has an answer").unwrap_err();
+        assert!(matches!(refusal.code(), Some("40001" | "55006")), "{refusal}");
+    });
+}
+
+#[test]
+fn a_stream_that_can_read_nothing_says_so() {
+    for (database, fleet) in [("shop", ""), ("postgres", "WITH (databases = '*')")] {
+        on_one_node(100 * SECOND, async |cluster| {
+            let own = async |sql: &str| ask_as(cluster, "postgres", database, sql).await;
+            assert_eq!(
+                [own(&format!("CREATE PUBLICATION feed FOR ALL TABLES {fleet}")).await, own(CREATE).await],
+                ["", "slot"]
+            );
+            let mut consumer = consume(cluster, "postgres", database).await;
+            consumer.next().await.unwrap();
+            let _outage = cluster.bucket.impairments.add(Default::default(), sim::Effect::Lose);
+            let began = cluster.world.now();
+            let failure = loop {
+                assert!(cluster.world.now() - began < 150 * SECOND, "it has neither changes nor an error");
+                match consumer.next().await {
+                    Ok(_) => drop(consumer.confirm(0).await),
+                    Err(failure) => break failure,
+                }
+            };
+            assert_eq!(failure.code(), Some("40001"));
+        });
+    }
 }

@@ -11,12 +11,13 @@ use anyhow::{Context, Result, bail, ensure};
 use postgres_protocol::escape::escape_identifier;
 use sql::ALWAYS_THERE;
 use tokio::time::{sleep, timeout};
-use tokio_postgres::{SimpleQueryMessage, error::SqlState, types::PgLsn};
+use tokio_postgres::{error::SqlState, types::PgLsn};
 
 use super::{
     bookmark::{self, Bookmark},
-    changes::{Batch, Changes, Followed, START_OVER, Statement},
+    changes::{Batch, Changes, Followed, START_OVER, Statement, missed_in},
     horizon::Horizon,
+    slot,
 };
 use crate::{
     client::{
@@ -26,7 +27,7 @@ use crate::{
     import::{
         Import,
         marker::{self, Marker},
-        source::SETTINGS,
+        source::{self, SETTINGS},
         survey::Tenant,
         target::PAUSE,
     },
@@ -37,6 +38,8 @@ const OPTIONS: &str =
     "-c session_replication_role=replica -c TimeZone=UTC -c DateStyle=ISO -c IntervalStyle=postgres";
 /// The cluster takes 250,000 in a query. A transaction with more is sent in several.
 const STATEMENTS_AT_ONCE: usize = 200_000;
+/// It takes 64 MiB, so this leaves room for one more that is large.
+const BYTES_AT_ONCE: usize = 32 << 20;
 const GATHER_FOR: Duration = Duration::from_millis(50);
 /// How often we say how far we are, and let the slot go on though none of our tables was written.
 const REPORT_EVERY: Duration = Duration::from_secs(5);
@@ -116,6 +119,18 @@ impl<'a> Follower<'a> {
             most_transactions: u64::MAX,
             reported_at: Instant::now(),
         })
+    }
+
+    /// After a load has been resumed, databases may be from different snapshots. They agree once it has passed them all.
+    pub async fn pass_the_snapshots(&mut self) -> Result<()> {
+        let horizons = || self.followed.values().map(|it| &it.horizon);
+        if horizons().zip(horizons().skip(1)).any(|(a, b)| a != b)
+            && horizons().any(|it| it.end_of_log > self.reached)
+        {
+            let source = source::connect(&self.import.source, &self.bookmark.source).await?;
+            self.catch_up_to(slot::mark_log(&source).await?).await?;
+        }
+        Ok(())
     }
 
     pub async fn catch_up_to(&mut self, position: u64) -> Result<()> {
@@ -211,46 +226,40 @@ impl<'a> Follower<'a> {
     }
 
     async fn commit(&mut self, batch: &Batch<'a>, end: u64) -> Result<()> {
-        const OPENING_STATEMENTS: usize = 4;
-        // A check or a generated column may call a function that finds another by the search path.
-        let entries = Vec::from_iter(batch.databases.keys().map(|&database| {
-            let path = format!("SET LOCAL search_path = {};", escape_identifier(database));
-            [path, marker::guard(database, self.followed[database].attempt)]
-                .map(|sql| Statement::new(sql, false))
-        }));
-        let statements =
-            Vec::from_iter(batch.databases.iter().zip(&entries).flat_map(|((database, changes), entry)| {
-                entry.iter().chain(changes).map(move |statement| (*database, statement))
-            }));
         let mut queries =
             vec![format!("BEGIN; SET CONSTRAINTS ALL DEFERRED; {}", self.bookmark.moving_to(end))];
-        for (at, some) in statements.chunks(STATEMENTS_AT_ONCE).enumerate() {
-            queries.resize(at + 1, String::new());
-            queries[at].extend(some.iter().map(|(_, statement)| &*statement.sql));
+        let mut count = 0;
+        for (number, (&database, changes)) in batch.databases.iter().enumerate() {
+            // A check or a generated column may call a function that finds another by the search path.
+            let path = format!("SET LOCAL search_path = {};", escape_identifier(database));
+            let entry = [path, marker::guard(database, self.followed[database].attempt)];
+            for statement in entry.map(|sql| Statement::new(sql, false)).iter().chain(changes) {
+                if count == STATEMENTS_AT_ONCE || queries.last().is_some_and(|it| it.len() > BYTES_AT_ONCE) {
+                    queries.push(String::new());
+                    count = 0;
+                }
+                statement.write(queries.last_mut().expect("it has its opening"), number);
+                count += 1;
+            }
         }
         queries.last_mut().expect("it has its opening").push_str("COMMIT");
-        let answers = match self.session.in_turn(&Vec::from_iter(queries.iter().map(String::as_str))).await {
-            // An earlier try has committed, and its answer was lost.
-            Err(Error::Refused { .. })
-                if self.bookmark.still_ours(&self.import.cluster).await?.position == end =>
-            {
-                return Ok(());
-            }
-            Err(error) if error.is(&SqlState::DIVISION_BY_ZERO) => bail!(bookmark::TAKEN),
-            answers => answers.with_context(|| {
-                let names = Vec::from_iter(batch.databases.keys().copied()).join(" ");
-                format!("cannot apply the source's changes to {:.200}", printable(&names))
-            })?,
+        let Err(error) = self.session.in_turn(&Vec::from_iter(queries.iter().map(String::as_str))).await
+        else {
+            return Ok(());
         };
-        let count =
-            |answer| if let SimpleQueryMessage::CommandComplete(rows) = answer { Some(rows) } else { None };
-        let counts = answers.into_iter().filter_map(count).skip(OPENING_STATEMENTS);
-        if let Some(((database, _), _)) =
-            statements.into_iter().zip(counts).find(|((_, it), rows)| it.hits_one && *rows != 1)
+        let names = Vec::from_iter(batch.databases.keys().copied());
+        // An earlier try may have committed, and lost its answer.
+        if matches!(error, Error::Refused { .. })
+            && self.bookmark.still_ours(&self.import.cluster).await?.position == end
         {
+            return Ok(());
+        } else if let Some(&database) = missed_in(&error.to_string()).and_then(|number| names.get(number)) {
             marker::doubt(&self.import.cluster, database, self.followed[database].attempt).await?;
             bail!("{} lacks a row that the source has changed. {START_OVER}", printable(database));
         }
-        Ok(())
+        ensure!(!error.is(&SqlState::DIVISION_BY_ZERO), bookmark::TAKEN);
+        Err(error).with_context(|| {
+            format!("cannot apply the source's changes to {:.200}", printable(&names.join(" ")))
+        })
     }
 }

@@ -2,11 +2,12 @@
 
 use anyhow::{Result, bail};
 
+#[derive(PartialEq)]
 pub struct Horizon {
     /// The first id that had not ended.
     next: u64,
     running: Vec<u32>,
-    end_of_log: u64,
+    pub end_of_log: u64,
 }
 
 impl Horizon {

@@ -60,13 +60,17 @@ pub(super) async fn run(import: &Arc<Import>, sources: &[String]) -> Result<()> 
     // The source has moved on, so nothing is known to equal it until the end.
     let markers = std::mem::take(&mut *import.report.lock()).markers();
 
-    eprintln!("Following. To cut over, stop the source's writers and run: kill -USR1 {}", std::process::id());
     let order = order.recv().shared();
     let follow = async {
         let followers = loaded
             .iter()
             .map(|(bookmark, tenants)| Follower::new(import, bookmark.clone(), tenants, &markers));
         let mut followers = followers.collect::<Result<Vec<_>>>()?;
+        try_join_all(followers.iter_mut().map(Follower::pass_the_snapshots)).await?;
+        eprintln!(
+            "Following. To cut over, stop the source's writers and run: kill -USR1 {}",
+            std::process::id()
+        );
         let until_ordered = followers.iter_mut().map(async |follower| {
             while order.clone().now_or_never().is_none() {
                 follower.step().await?;
