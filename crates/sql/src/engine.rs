@@ -82,6 +82,7 @@ pub struct Run {
     /// The locks of the statement that failed. Or else those of the deferred triggers that ended the transaction, with their
     /// notices and what they drew. It counts as coming after the last answer, and is `None` if there is nothing in it.
     pub unanswered: Option<Box<Answer>>,
+    pub footprint: crate::locks::Footprint,
 }
 
 /// Why a run has no result yet. None of these says anything about the data.
@@ -167,7 +168,8 @@ impl Engine {
         if let Ok(after) = &result {
             options.limits.check_growth(image, after)?;
         }
-        Ok(Run { answers: output.answers, result, drawn: output.drawn, unanswered: output.unanswered })
+        let Output { answers, drawn, unanswered, footprint } = output;
+        Ok(Run { answers, result, drawn, unanswered, footprint })
     }
 
     pub fn describe(

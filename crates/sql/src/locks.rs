@@ -1,6 +1,7 @@
 //! The locks on rows and tables that a statement wants. The engine never waits: it runs the statement, and lists them in its
 //! answer. Its caller keeps the locks, and runs the statement again if it had to wait.
 
+mod footprint;
 mod notes;
 mod replay;
 
@@ -10,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use values::Cell;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub(crate) use self::notes::{Mark, NewRows, Notes};
+pub use self::footprint::Footprint;
+pub(crate) use self::notes::{Loop, Mark, NewRows, Notes};
 use crate::catalog::Id;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -62,6 +62,7 @@ pub struct Owed {
     /// What stored code has set since that statement began.
     pub(crate) set_since: Vec<Setting>,
     pub(crate) new_rows: crate::locks::NewRows,
+    pub footprint: crate::locks::Footprint,
     /// How far `clock_timestamp()` has come, so that it does not matter which statements run together.
     pub(crate) clock: i64,
 }
@@ -72,18 +73,23 @@ impl Owed {
     }
 
     pub fn size_in_bytes(image: &Image) -> usize {
-        let Some(Self { notifications, rows, .. }) = Self::of(image) else { return 0 };
+        let Some(Self { notifications, rows, footprint, .. }) = Self::of(image) else { return 0 };
         notifications.as_ref().map_or(0, Notifications::size_in_bytes)
             + rows.as_ref().map_or(0, Captured::size_in_bytes)
+            + footprint.size_in_bytes()
     }
 
     pub(crate) fn put_on(self, image: Image) -> Image {
         match self {
-            Self { notifications: None, rows: None, deferred_by: None, clock: 0, new_rows, .. }
-                if new_rows.is_empty() =>
-            {
-                image
-            }
+            Self {
+                notifications: None,
+                rows: None,
+                deferred_by: None,
+                clock: 0,
+                new_rows,
+                footprint,
+                ..
+            } if new_rows.is_empty() && footprint.is_empty() => image,
             owed => image.with_note(Some(Arc::new(owed))),
         }
     }

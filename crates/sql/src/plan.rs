@@ -43,6 +43,9 @@ pub struct Plan {
     pub locks_rows: bool,
     /// It does so with SKIP LOCKED or NOWAIT.
     pub probes_locks: bool,
+    pub tries_advisory_lock: bool,
+    /// The tables that it reads, each once, as their rows are locked.
+    pub searched: Arc<[Id]>,
     /// The locks that it takes on whole tables, besides those for its writes.
     pub table_locks: Vec<Wanted>,
     /// If those are all plain tables of its outermost FROM: each, with the types of its key. The keys follow the result's columns.

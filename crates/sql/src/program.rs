@@ -21,6 +21,7 @@ pub struct Output {
     pub drawn: Vec<Drawn>,
     /// See [`Run::unanswered`](crate::Run::unanswered).
     pub unanswered: Option<Box<Answer>>,
+    pub footprint: crate::locks::Footprint,
 }
 
 /// `run_stretch` is also told whether its stretch is the last.

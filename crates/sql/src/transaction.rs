@@ -128,7 +128,7 @@ impl<'a> Transaction<'a> {
         statements: &[&Statement],
         last: bool,
         progress: Option<&Progress>,
-        Output { answers, drawn, unanswered }: &mut Output,
+        Output { answers, drawn, unanswered, footprint }: &mut Output,
     ) -> Result<bool> {
         let one_read = matches!(statements, [only] if !only.may_write())
             && !self.schema.has_deferrable_keys
@@ -215,6 +215,7 @@ impl<'a> Transaction<'a> {
         let context = &mut *self.connection.context();
         context.owed.clock = if last { 0 } else { *context.env.clock.get_mut() };
         context.locks.new_rows.retain(|_| !last);
+        context.locks.footprint.report(footprint, last);
         Ok(self.has_changed_locks || !self.schema.catalog.is_blank() || context.owed.notifications.is_some())
     }
 
@@ -276,6 +277,9 @@ impl<'a> Transaction<'a> {
         }
         let runner = Runner { connection: self.connection, arguments: &arguments, types: &plan.parameters };
         let may_interpret = self.schema.has_functions || plan.command == Command::Do;
+        if may_interpret && statement.may_write() {
+            self.connection.context().locks.expect_code();
+        }
         let worked = if may_interpret {
             self.work_with_stored_code(runner, plan, statement)
         } else {

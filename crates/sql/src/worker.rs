@@ -128,6 +128,7 @@ impl Worker {
         (context.counters.era, context.counters.is_past) = (options.era, options.is_past);
         context.locks.locking = options.locking.clone();
         context.locks.new_rows = std::mem::take(&mut context.owed.new_rows);
+        context.locks.footprint = std::mem::take(&mut context.owed.footprint);
         drop(context);
 
         let (mut defined, was_loaded) = (false, pooled.is_loaded);
@@ -143,6 +144,7 @@ impl Worker {
         let (stop, cause) = (context.stop.take(), context.error.take());
         let owed = Owed {
             new_rows: std::mem::take(&mut context.locks.new_rows),
+            footprint: std::mem::take(&mut context.locks.footprint),
             ..std::mem::take(&mut context.owed)
         };
         (context.shelf, context.locks) = (Shelf::default(), Default::default());

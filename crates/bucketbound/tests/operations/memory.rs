@@ -339,3 +339,22 @@ async fn consumers_that_do_not_read_are_refused_beyond_their_share_and_lose_noth
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_large_commit_does_not_run_again_for_the_lock_on_another_row() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 1, &["--memory", "256MiB"])).await?;
+    let (loader, holder) = (&mut connect(&cluster, 0).await?, &mut connect(&cluster, 0).await?);
+    let set_up = "CREATE DATABASE m; CREATE TABLE m.accounts (id int PRIMARY KEY); INSERT INTO m.accounts VALUES (1), (2);
+        CREATE TABLE m.entries (account int REFERENCES m.accounts, pad text); INSERT INTO m.entries VALUES (2)";
+    insist(loader, set_up).await?;
+    holder.query("BEGIN; SELECT FROM m.accounts JOIN m.entries ON id = account FOR UPDATE").await?;
+    loader.query("BEGIN").await?;
+    for _ in 0..30 {
+        loader
+            .query("INSERT INTO m.entries SELECT 1, repeat('x', 1000) FROM generate_series(1, 1000)")
+            .await?;
+    }
+    loader.query("COMMIT").await?;
+    Ok(())
+}

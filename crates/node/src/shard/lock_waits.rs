@@ -35,6 +35,9 @@ const NOWAIT_GRACE: Duration = Duration::from_millis(20);
 /// A pass that is not used by then may be waiting on another shard, for the very transaction that it keeps out of this one.
 const PASS_TERM: Duration = Duration::from_millis(100);
 
+/// For so long a change waits for a row that only lingers with another transaction. In PostgreSQL it would not wait at all.
+const LINGERING_TERM: Duration = Duration::from_secs(5);
+
 pub struct LockWaits {
     shared: Arc<Shared>,
     host: Host,
@@ -78,6 +81,9 @@ impl LockWaits {
         let mut suspicion: Option<Arc<[LockWait]>> = None;
         loop {
             let now = self.host.now();
+            if now - began >= LINGERING_TERM.min(patience).min(timeout.unwrap_or(Duration::MAX) / 2) {
+                holder.end_lingering(wanted.target);
+            }
             let (blockers, waited) = (holder.blockers(wanted.target, now), now - began);
             if blockers.is_empty() {
                 return Ok(Ok(()));
@@ -94,7 +100,9 @@ impl LockWaits {
                 }
             }
             let foremost = blockers[0].0;
-            let holding = blockers.iter().filter(|(other, _)| other.node.is_some());
+            let lingerers = holder.lingerers(wanted.target);
+            let holding =
+                blockers.iter().filter(|(it, _)| it.node.is_some() && !lingerers.contains(&it.transaction));
             let party =
                 |(it, _): &(Claimant, _)| Party { process: it.process, transaction: Some(it.transaction.0) };
             let wait = LockWait { waiter, lock: lock.clone(), blockers: holding.map(party).collect(), since };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use host::Host;
 use sql::{
     Statement,
-    locks::{IfLocked, IsTaken, Listing, Locking, Wanted},
+    locks::{Footprint, IfLocked, IsTaken, Listing, Locking, Wanted},
 };
 use values::{SqlError, SqlState};
 
@@ -48,12 +48,15 @@ pub fn locking(shard: &Shard, part: &Part, goal: Goal, passing: Option<&Passing>
     Locking { listing, is_taken, refused: passing.map(|it| it.refused.clone()).unwrap_or_default() }
 }
 
-/// Whether slow work must be done again to find out if it changes a row that another has locked. That is worth it only if
-/// somebody counts on a lock, and the work does more than add rows.
-pub fn may_pass_a_lock(shard: &Shard, part: &Part) -> bool {
+/// Whether work that has been done already may have touched what another transaction has locked by now.
+pub fn may_pass_a_lock(shard: &Shard, part: &Part, footprint: &Footprint) -> bool {
+    // A load is not done again on a mere suspicion.
     let may_change_rows = |it: &Statement| it.may_write() && !it.copies_in() && it.slice().is_none();
-    shard.row_locks.get().is_some_and(|locks| locks.stops_writers_like(part.interactive))
-        && part.all_statements().any(may_change_rows)
+    let (by, unlisted) = (claimant(part, Goal::Commit), footprint.tables_of_unlisted_rows());
+    shard.row_locks.get().filter(|locks| locks.has_others_than(part.interactive)).is_some_and(|locks| {
+        locks.has_rows_locked_in(unlisted, by) && part.all_statements().any(may_change_rows)
+            || footprint.locks().any(|it| it.if_locked != IfLocked::Skip && locks.is_taken(by, &it))
+    })
 }
 
 pub struct Passing {

@@ -8,6 +8,9 @@
 //!
 //! A row that SKIP LOCKED has taken and ROLLBACK TO has *given back* keeps nobody waiting, but other workers go on skipping it.
 //! COMMIT compares that answer too, so if one of them did the job, the giver would fail after it had done its next one.
+//!
+//! For the same reason, a row *lingers* with a transaction whose handler has undone the block that locked it. Anybody may lock
+//! it, but whoever changes it waits for a while, and then goes on without an error.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -46,6 +49,8 @@ pub struct Claimant {
 struct Entry {
     by: Claimant,
     mode: Mode,
+    /// The shard's last owner does not say.
+    table: Option<u32>,
     /// How many of its transaction's steps came before it. A pass comes after them all.
     step: usize,
     /// Set until it is granted.
@@ -58,9 +63,14 @@ struct Entry {
 }
 
 impl Entry {
-    fn new(by: Claimant, &Wanted { mode, if_locked, .. }: &Wanted, step: usize) -> Self {
+    fn new(by: Claimant, &Wanted { table, mode, if_locked, .. }: &Wanted, step: usize) -> Self {
         let skips = if_locked == IfLocked::Skip;
-        Self { by, mode, step, waiter: None, in_the_way_since: None, skips, is_given_back: false }
+        let table = Some(table);
+        Self { by, mode, table, step, waiter: None, in_the_way_since: None, skips, is_given_back: false }
+    }
+
+    fn lingers(&self) -> bool {
+        self.is_given_back && !self.skips
     }
 
     fn is_held_by(&self, by: Claimant) -> bool {
@@ -83,6 +93,7 @@ fn obstacles<'q>(
         is_rival
             && other.mode.excludes(mode)
             && match other.waiter {
+                None if other.lingers() => mode.is_blind(),
                 None if other.is_given_back => skips,
                 // Those who have all changed a row unseen would wait for each other, where PostgreSQL has them take turns.
                 None => !(is_row && other.mode.is_blind() && has(Mode::is_blind)),
@@ -162,15 +173,17 @@ impl RowLocks {
             && self.state.lock().holders.keys().any(|&holder| Some(holder) != transaction)
     }
 
-    /// Whether others have a lock that is not merely for a change of their own.
-    pub fn stops_writers_like(&self, transaction: Option<Token>) -> bool {
-        let stops = |target: &Target, entry: &Entry| {
-            let counts =
-                if let Target::Row(_) = target { !entry.mode.is_blind() } else { entry.mode.stops_writers() };
-            counts && entry.by.node.is_some() && Some(entry.by.transaction) != transaction
+    /// Whether others have locked a row of one of these tables, and not merely for a change of their own.
+    pub fn has_rows_locked_in(&self, tables: &[u32], by: Claimant) -> bool {
+        let counts = |entry: &Entry| {
+            !entry.mode.is_blind()
+                && entry.by.node.is_some()
+                && entry.by.transaction != by.transaction
+                && entry.table.is_none_or(|table| tables.contains(&table))
         };
-        self.has_others_than(transaction)
-            && self.state.lock().queues.iter().any(|(target, queue)| queue.iter().any(|it| stops(target, it)))
+        let has_any =
+            |(target, queue): (_, &Vec<_>)| matches!(target, &Target::Row(_)) && queue.iter().any(counts);
+        !tables.is_empty() && self.state.lock().queues.iter().any(has_any)
     }
 
     pub fn is_taken(&self, by: Claimant, wanted @ &Wanted { target, mode, .. }: &Wanted) -> bool {
@@ -271,6 +284,7 @@ impl Holder {
             queues.entry(target).or_default().push(Entry {
                 by,
                 mode,
+                table: None,
                 step,
                 waiter: None,
                 in_the_way_since: None,
@@ -292,6 +306,22 @@ impl Holder {
             waiting => (waiting.by, now),
         };
         Vec::from_iter(all.take(MOST_BLOCKERS)).into_iter().map(|at| note(at, queue)).collect()
+    }
+
+    /// The transactions with which this row merely lingers.
+    pub fn lingerers(&self, target: Target) -> Set<Token> {
+        let state = self.locks.state.lock();
+        let granted = || state.queues.get(&target).into_iter().flatten().filter(|it| it.waiter.is_none());
+        let only_lingers = |entry: &&Entry| entry.lingers() && !granted().any(|it| it.is_held_by(entry.by));
+        granted().filter(only_lingers).map(|it| it.by.transaction).collect()
+    }
+
+    /// For a row that it waits for.
+    pub fn end_lingering(&self, target: Target) {
+        if let Some(queue) = self.locks.state.lock().queues.get_mut(&target) {
+            queue.retain(|entry| !entry.lingers());
+            admit_waiters(queue, target);
+        }
     }
 
     /// Takes away what another has been granted here: its passes on `target`, or else all its locks.
@@ -356,19 +386,38 @@ impl Holder {
 
     /// These steps have been rolled back.
     pub fn undo(&self, steps: Range<usize>) {
+        self.give_back(steps, |_| false, |_, entry| entry.skips);
+    }
+
+    /// Handlers have undone all that these steps did, except for what stands.
+    pub fn undo_blocks(&self, steps: Range<usize>, stands: impl Fn(Target) -> bool) {
+        self.give_back(steps, stands, |target, entry| {
+            matches!(target, Target::Row(_)) && entry.mode.stops_writers()
+        });
+    }
+
+    fn give_back(
+        &self,
+        steps: Range<usize>,
+        stands: impl Fn(Target) -> bool,
+        leaves_trace: fn(Target, &Entry) -> bool,
+    ) {
         let (state, mut given_back) = (&mut *self.locks.state.lock(), Set::default());
         let Some((_, asked)) = state.holders.get(&self.transaction) else { return };
         let first = asked.partition_point(|&(_, step)| step < steps.start);
         for &(target, step) in asked[first..].iter().take_while(|(_, step)| *step < steps.end) {
-            let Some(queue) = state.queues.get_mut(&target) else { continue };
+            let Some(queue) = state.queues.get_mut(&target).filter(|_| !stands(target)) else { continue };
             let is_undone = |entry: &Entry| (entry.by.transaction, entry.step) == (self.transaction, step);
-            if queue.iter().any(|entry| is_undone(entry) && entry.skips) {
+            if queue.iter().any(|entry| is_undone(entry) && leaves_trace(target, entry)) {
+                queue.retain(|entry| !is_undone(entry) || leaves_trace(target, entry));
                 queue.iter_mut().for_each(|entry| entry.is_given_back |= is_undone(entry));
                 admit_waiters(queue, target);
                 given_back.insert((target, step));
             }
         }
-        state.release(self.transaction, steps, |target, step| given_back.contains(&(target, step)));
+        state.release(self.transaction, steps, |target, step| {
+            stands(target) || given_back.contains(&(target, step))
+        });
     }
 }
 

@@ -10,7 +10,10 @@ use front::{Terms, count_answers};
 use host::{Debts, Host, POLL_EVERY, Thread};
 use pages::{Difference, Held, Image, Miss, OnMiss, PageError, Spill};
 use parking_lot::Mutex;
-use sql::{Description, Drawn, Engine, Progress, RunOptions, Statement, Stop, locks::Wanted};
+use sql::{
+    Description, Drawn, Engine, Progress, RunOptions, Statement, Stop,
+    locks::{Footprint, Wanted},
+};
 use values::{SqlError, SqlState};
 
 use super::{
@@ -46,6 +49,7 @@ pub struct Ran {
     pub drawn: Vec<Drawn>,
     /// See [`sql::Run::unanswered`].
     pub unanswered: Option<Box<sql::Answer>>,
+    pub footprint: Box<Footprint>,
     /// From the image that it ran on, if that was worked out on the run's own thread.
     delta: Option<Difference>,
     /// The first lock that its answers list, with the index of its statement, and whether that has handlers. `None` stands
@@ -296,11 +300,12 @@ impl Runner {
         if effort.compares_rows {
             locking.listing = sql::locks::Listing::Contents;
         }
-        // Only running them shows whether they have changed a row that is locked by now.
-        let must_replay = || {
-            locking.is_taken.is_some() && (!(part.is_large() || effort.long) || may_pass_a_lock(shard, part))
+        // Running them again is how it comes to wait for a row that has been locked since.
+        let is_clear = |overlay: &Image| {
+            let owed = sql::Owed::of(overlay).filter(|_| locking.is_taken.is_some());
+            !owed.is_some_and(|owed| may_pass_a_lock(shard, part, &owed.footprint))
         };
-        (self.pins.overlay_of(part, shard, image).filter(|_| !must_replay()), locking)
+        (self.pins.overlay_of(part, shard, image).filter(is_clear), locking)
     }
 
     /// Finds a statement's types, fetching pages and moving to a thread as needed.
@@ -614,7 +619,7 @@ fn perform(
     let (image, earlier) = overlay.map_or((image, &part.earlier[..]), |overlay| (overlay, &[]));
     let options = RunOptions { limits: part.terms.limits, is_past: part.terms.as_of.is_some(), ..options };
     let statements: Vec<_> = earlier.iter().map(|step| &step.statement).chain(&part.statements).collect();
-    let sql::Run { mut answers, result, mut drawn, unanswered } =
+    let sql::Run { mut answers, result, mut drawn, unanswered, footprint } =
         run(image, &statements, &options).map_err(|stop| match stop {
             Stop::Short(index, _) if index < earlier.len() => Halt::Conflict,
             Stop::Short(index, shortage) => Halt::Stopped(Stop::Short(index - earlier.len(), shortage)),
@@ -645,6 +650,7 @@ fn perform(
         image,
         drawn,
         unanswered,
+        footprint: footprint.into(),
         delta: None,
         first_lock,
         round,

@@ -360,24 +360,86 @@ fn known_bug_a_definition_passes_lock_table() {
 }
 
 #[test]
-#[should_panic(expected = "the worker has lost its commit")]
-fn known_bug_a_worker_whose_loop_ran_out_of_jobs_conflicts_with_a_new_one() {
+fn a_worker_whose_code_ran_out_of_jobs_does_not_conflict_with_a_new_one() {
+    const WORK: &str = "DELETE FROM jobs WHERE id = job; UPDATE balance SET cents = cents + 1; RETURN NEXT";
+    let until_none = |query: &str| format!("LOOP job := ({query}); EXIT WHEN job IS NULL; {WORK}; END LOOP");
+    let each = |test: &str| {
+        format!("FOR job IN SELECT id FROM jobs ORDER BY id LOOP {test} THEN {WORK}; END IF; END LOOP")
+    };
+    for body in [
+        until_none(NEXT_JOB),
+        until_none("SELECT id FROM jobs WHERE pg_try_advisory_xact_lock(id) LIMIT 1"),
+        until_none(
+            "SELECT id FROM jobs LEFT JOIN noise ON n = id WHERE n IS NULL LIMIT 1 FOR UPDATE OF jobs SKIP LOCKED",
+        ),
+        format!(
+            "job := (SELECT id FROM jobs WHERE id < 0 FOR UPDATE SKIP LOCKED); IF job IS NULL THEN job := ({NEXT_JOB}); END IF; {WORK}"
+        ),
+        each("IF pg_try_advisory_xact_lock(job)"),
+        each("PERFORM FROM jobs WHERE id = job FOR UPDATE SKIP LOCKED; IF FOUND"),
+    ] {
+        on_three_nodes(async |cluster| {
+            let claim = function("claim()", "TABLE (job int)", &body);
+            let (mut worker, mut producer) =
+                two_after(cluster, &format!("{JOBS}; INSERT INTO jobs VALUES (1); {claim}")).await;
+            assert_eq!(worker.say("BEGIN; SELECT * FROM claim()").await, "1", "{body}");
+            assert_eq!(
+                producer.say("INSERT INTO jobs VALUES (-2), (2); UPDATE balance SET cents = 7").await,
+                ""
+            );
+            assert_eq!(worker.say("COMMIT; TABLE balance").await, "8", "{body}");
+            assert_eq!(worker.say("TABLE jobs ORDER BY 1").await, "-22");
+        });
+    }
+}
+
+#[test]
+fn a_search_that_its_own_writes_have_changed_skips_no_free_row() {
+    for search in [
+        "DELETE FROM jobs WHERE id = (SELECT id FROM jobs, balance WHERE cents < 0 LIMIT 1 FOR UPDATE OF jobs SKIP LOCKED)",
+        "PERFORM FROM balance WHERE cents < 0 FOR UPDATE SKIP LOCKED; IF FOUND THEN DELETE FROM jobs; END IF",
+        "FOR debt IN SELECT cents FROM balance WHERE cents < 0 LOOP IF pg_try_advisory_xact_lock(1) THEN DELETE FROM jobs; END IF; END LOOP",
+    ] {
+        on_three_nodes(async |cluster| {
+            let spend = function(
+                "spend(debt int)",
+                "void",
+                &format!("UPDATE balance SET cents = cents - debt; {search}"),
+            );
+            let (mut first, mut second) =
+                two_after(cluster, &format!("{JOBS}; INSERT INTO jobs VALUES (1); {spend}")).await;
+            assert_eq!(
+                [first.say("BEGIN; SELECT spend(60)").await, second.say("SELECT spend(60)").await],
+                ["", ""]
+            );
+            assert_eq!(first.say("COMMIT; SELECT count(*) FROM jobs").await, "0", "{search}");
+        });
+    }
+}
+
+#[test]
+fn a_row_that_a_handler_has_given_up_makes_nobody_fail() {
     on_three_nodes(async |cluster| {
-        let body = format!(
-            "LOOP DELETE FROM jobs WHERE id = ({NEXT_JOB}) RETURNING id INTO job; EXIT WHEN job IS NULL; RETURN NEXT; END LOOP"
-        );
-        let claim = function("claim()", "TABLE (job int)", &body);
-        let (mut worker, mut producer) =
-            two_after(cluster, &format!("{JOBS}; INSERT INTO jobs VALUES (1); {claim}")).await;
-        assert_eq!(worker.say("BEGIN; SELECT * FROM claim()").await, "1");
-        assert_eq!(producer.say("INSERT INTO jobs VALUES (2)").await, "");
-        assert_eq!(worker.say("COMMIT").await, "", "the worker has lost its commit");
+        let (mut idler, mut writer) = two_after(cluster, "").await;
+        for (setting, most) in
+            [("lock_timeout = '1s'", 2), ("statement_timeout = '2s'", 2), ("lock_timeout = 0", 6)]
+        {
+            idler.say("ROLLBACK; BEGIN; DO $$ BEGIN PERFORM FROM balance FOR UPDATE; RAISE 'no'; EXCEPTION WHEN OTHERS THEN END $$").await;
+            writer.say(&format!("RESET ALL; SET {setting}")).await;
+            let began = cluster.world.now();
+            assert_eq!(
+                writer
+                    .say("SELECT FROM balance FOR UPDATE NOWAIT; UPDATE balance SET cents = cents + 1")
+                    .await,
+                ""
+            );
+            assert!(cluster.world.now() - began < most * SECOND, "{setting}");
+        }
     });
 }
 
 #[test]
-#[should_panic(expected = "the payer has lost its commit")]
-fn known_bug_a_handler_gives_up_a_lock_whose_row_is_checked_at_commit() {
+fn a_row_that_a_handler_has_given_up_is_not_changed_before_commit() {
     on_three_nodes(async |cluster| {
         let body = "IF (SELECT cents FROM balance FOR UPDATE) < 300 THEN RAISE 'too little'; END IF; RETURN 'paid'; \
             EXCEPTION WHEN raise_exception THEN INSERT INTO noise VALUES (1); RETURN 'declined'";
@@ -390,8 +452,7 @@ fn known_bug_a_handler_gives_up_a_lock_whose_row_is_checked_at_commit() {
 }
 
 #[test]
-#[should_panic(expected = "the parent was not locked")]
-fn known_bug_a_deferred_key_that_is_checked_early_locks_nothing() {
+fn a_deferred_key_that_is_checked_early_locks_its_parent() {
     on_three_nodes(async |cluster| {
         let set_up = format!(
             "{JOBS}; INSERT INTO jobs VALUES (1); CREATE TABLE logs (job int REFERENCES jobs INITIALLY DEFERRED)"

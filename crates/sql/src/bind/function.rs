@@ -397,6 +397,7 @@ impl Binder<'_> {
             return refuse(format_args!("{name}({given})"));
         }
         let arguments = self.coerce_all(arguments, builtin.args)?;
+        self.tries_advisory_lock |= name.starts_with("pg_try_advisory_xact_lock");
         let own = match builtin.has_effects {
             // Taking such a lock early, or for a row too many, can only make others wait.
             true if name.starts_with("pg_advisory_xact_lock") => Volatility::Volatile,

@@ -1,13 +1,14 @@
 //! Noting the locks of the statement that is running. They are listed however it ends, since an error that it raises may
 //! rest on a row that it should have waited for.
 
-use std::{collections::BTreeSet, mem, ops::Range};
+use std::{collections::BTreeSet, mem, ops::Range, sync::Arc};
 
-use values::{Cell, Result, SqlError, SqlState, fail};
+use values::{Cell, Result, SqlError, SqlState, Value, fail};
 
 use super::{
-    Guarded, IfLocked, Listing, Locking, Mode, Target, Wanted,
-    replay::{EVERY_QUERY, Replay},
+    Footprint, Guarded, IfLocked, Listing, Locking, Mode, Target, Wanted,
+    footprint::include,
+    replay::{self, EVERY_QUERY, NO_QUERY, Names, Replay},
 };
 use crate::{Answer, Statement, catalog::Id, plan::Plan};
 
@@ -24,6 +25,7 @@ pub(crate) type NewRows = Vec<(Id, i64)>;
 pub(crate) struct Notes {
     pub locking: Locking,
     pub new_rows: NewRows,
+    pub footprint: Footprint,
     /// The advisory locks among those that it wants.
     pub advisory: Vec<crate::advisory::Lock>,
     /// How many [calls](crate::advisory::Calls) the run has left to its session.
@@ -45,8 +47,9 @@ struct OfStatement {
     remarks: BTreeSet<Wanted>,
     /// Whether it has run a query that would not wait for a lock.
     has_probed: bool,
-    /// How many of its queries have a number.
-    numbered: u32,
+    names: Names,
+    /// Set while a loop is at a row that its first run did not have: the tables that the row is from.
+    new_turn: Option<Arc<[Id]>>,
     /// Some of its rows have been cut off as a [window](crate::window).
     is_cut: bool,
     query: Query,
@@ -57,12 +60,23 @@ struct OfStatement {
 pub(crate) struct Query {
     /// How many calls of stored code it is inside.
     depth: usize,
-    /// Given when it first asks whether to skip a row.
-    number: Option<u32>,
+    /// Given at the latest when it first asks whether to skip a row.
+    name: Option<u32>,
+    /// Whether it reads any table.
+    searches: bool,
+    /// The tables that it searches, if the first run did so with the same arguments.
+    repeats: Option<Arc<[Id]>>,
     has_passed_free_row: bool,
     has_retaken: bool,
     /// It fails at its end, since this lock was not to be had.
     refused: Option<Wanted>,
+}
+
+/// A loop over a query's rows, whose body may try to lock them.
+pub(crate) struct Loop {
+    name: u32,
+    searched: Arc<[Id]>,
+    outer_turn: Option<Arc<[Id]>>,
 }
 
 /// Where a block with handlers began.
@@ -77,7 +91,13 @@ impl Notes {
             changes_before: changes,
             ..OfStatement::default()
         };
-        self.want_tables(plan);
+        self.footprint.is_of_steps |= self.own.is_step;
+        self.begin_plan(plan, 0, &[]);
+    }
+
+    /// The statement may call stored code, and so come to queries in a replay that it does not run now.
+    pub fn expect_code(&mut self) {
+        self.remark(Wanted::remark_on_query(NO_QUERY));
     }
 
     /// Gives the error that takes the place of the statement's own outcome, if there is one.
@@ -87,7 +107,7 @@ impl Notes {
             fail!(RETRY, "the rows that SKIP LOCKED would take have changed");
         } else if changes == self.own.changes_before {
             if self.own.has_probed {
-                self.remark(Some(Wanted::remark_on_query(EVERY_QUERY)));
+                self.remark(Wanted::remark_on_query(EVERY_QUERY));
             }
         } else if self.own.replay.as_ref().is_some_and(|replay| !replay.may_change()) {
             fail!(RETRY, "the rows that SKIP LOCKED would take have changed");
@@ -178,34 +198,70 @@ impl Notes {
         self.locking.is_taken.as_ref().is_some_and(|is_taken| is_taken(wanted))
     }
 
-    fn remark(&mut self, remark: Option<Wanted>) {
-        self.own.remarks.extend(remark.filter(|_| self.locking.listing != Listing::Taken));
+    fn remark(&mut self, remark: Wanted) {
+        if self.locking.listing != Listing::Taken {
+            self.own.remarks.extend([remark, Wanted::remark_on_query(NO_QUERY)]);
+        }
     }
 
-    fn number(&mut self) -> u32 {
-        let OfStatement { query, numbered, has_probed, .. } = &mut self.own;
-        *has_probed = true;
-        *query.number.get_or_insert_with(|| {
-            *numbered += 1;
-            *numbered
+    fn name(&mut self) -> u32 {
+        let OfStatement { query, names, has_probed, .. } = &mut self.own;
+        (*has_probed, self.footprint.has_probed) = (true, true);
+        *query.name.get_or_insert_with(|| names.next(0))
+    }
+
+    /// Remarks that the statement has come to this. Returns whether it is a replay whose first run did too.
+    fn come_to(&mut self, name: u32) -> bool {
+        self.remark(Wanted::remark_on_query(name));
+        self.own.replay.as_ref().is_some_and(|replay| replay.came_to(name))
+    }
+
+    pub fn is_step(&self) -> bool {
+        self.own.is_step
+    }
+
+    /// `None` if the first run had no such loop.
+    pub fn begin_loop(&mut self, plan: &Plan, text: u64, arguments: &[Value]) -> Option<Loop> {
+        self.footprint.has_probed = true;
+        let name = replay::name(&(self.own.names.next(!text), arguments));
+        let (searched, outer_turn) = (plan.searched.clone(), self.own.new_turn.clone());
+        (!searched.is_empty() && (self.come_to(name) || self.own.replay.is_none())).then_some(Loop {
+            name,
+            searched,
+            outer_turn,
         })
     }
 
+    /// Without a row, the loop is over.
+    pub fn turn(&mut self, of: &Loop, row: Option<&[Value]>) {
+        let is_new = row.is_some_and(|row| !self.come_to(replay::name(&(of.name, row))));
+        let own = (is_new && self.own.replay.is_some()).then(|| of.searched.clone());
+        self.own.new_turn = own.or_else(|| of.outer_turn.clone());
+    }
+
     pub fn skips(&mut self, wanted: &Wanted) -> bool {
-        let number = self.number();
+        let name = self.name();
         match &self.own.replay {
             Some(replay) if replay.has(wanted.target) => false,
-            Some(replay) if replay.was_busy(wanted) => true,
+            Some(replay) if replay.is_of_last_release() || replay.was_busy(wanted) => true,
             _ if self.is_taken(wanted) => {
-                self.remark(wanted.remark_on_busy());
+                wanted.remarks_on_busy().into_iter().for_each(|it| self.remark(it));
                 true
             }
-            Some(replay) if replay.keeps_to_its_rows(number) => {
-                self.own.query.has_passed_free_row = true;
-                true
-            }
-            _ => false,
+            _ => self.passes_free_row(name, wanted.table),
         }
+    }
+
+    fn passes_free_row(&mut self, name: u32, table: Id) -> bool {
+        let OfStatement { replay: Some(replay), query, new_turn, .. } = &mut self.own else { return false };
+        let is_of_turn = |searched: &&Arc<[Id]>| searched.contains(&table) || !query.searches;
+        let mut searches = query.repeats.iter().chain(new_turn.iter().filter(is_of_turn));
+        if searches.any(|searched| replay.may_miss_rows(searched, &self.footprint, table)) {
+            replay.has_passed_free_row = true;
+            return true;
+        }
+        query.has_passed_free_row |= replay.keeps_to_its_rows(name);
+        query.has_passed_free_row
     }
 
     fn is_refused(&self, wanted: &Wanted) -> bool {
@@ -218,8 +274,16 @@ impl Notes {
         }
     }
 
-    pub fn want_tables(&mut self, plan: &Plan) {
+    /// For the query that has just begun. `text` is a hash.
+    pub fn begin_plan(&mut self, plan: &Plan, text: u64, arguments: &[Value]) {
         self.own.has_probed |= plan.probes_locks;
+        self.own.query.searches = !plan.searched.is_empty();
+        if (plan.probes_locks || plan.tries_advisory_lock) && self.own.query.searches && self.own.is_step {
+            self.footprint.has_probed = true;
+            let name = *self.own.query.name.insert(self.own.names.next(text));
+            let is_repeated = self.come_to(replay::name(&(name, arguments)));
+            self.own.query.repeats = is_repeated.then(|| plan.searched.clone());
+        }
         plan.table_locks.iter().for_each(|&lock| self.want(lock));
     }
 
@@ -227,22 +291,23 @@ impl Notes {
         if self.own.query.refused.is_some() {
             return;
         } else if wanted.if_locked == IfLocked::Skip {
-            let number = self.number();
-            self.remark(Some(Wanted::remark_on_query(number)));
+            let name = self.name();
+            self.remark(Wanted::remark_on_query(name));
             self.own.query.has_retaken |= self.own.replay.as_mut().is_some_and(|it| it.retake(wanted.target));
         } else {
             if self.own.wanted.len() >= MOST_ROWS {
                 wanted.target = Target::Table(wanted.table);
             }
             if self.is_refused(&wanted) {
-                self.remark(wanted.remark_on_busy());
+                wanted.remarks_on_busy().into_iter().for_each(|it| self.remark(it));
                 self.own.query.refused = Some(wanted);
                 return;
             } else if !self.locking.refused.is_empty() {
                 // Code that has tried until it got the lock would try for ever in a replay.
-                wanted.remark_on_busy().inspect(|remark| _ = self.own.remarks.remove(remark));
+                self.own.remarks.remove(&wanted.remarks_on_busy()[0]);
             }
         }
+        self.footprint.add(wanted);
         let listed = &self.own.wanted;
         let is_listed = match self.locking.listing {
             // A row that was not skipped was free, and whoever has locked it since comes after us.
@@ -258,6 +323,10 @@ impl Notes {
     }
 
     pub fn heeds_changes(&self) -> bool {
+        self.locks_changes() || self.locking.listing == Listing::All && !self.footprint.is_full()
+    }
+
+    fn locks_changes(&self) -> bool {
         let OfStatement { wanted, returns_rows, replay, .. } = &self.own;
         match self.locking.listing {
             Listing::Explicit => false,
@@ -265,6 +334,10 @@ impl Notes {
             Listing::Taken => self.locking.is_taken.is_some() && wanted.is_empty(),
             Listing::All | Listing::Contents => *returns_rows || wanted.len() < MOST_CHANGES,
         }
+    }
+
+    fn want_for_change(&mut self, wanted: Wanted) {
+        if self.locks_changes() { self.want(wanted) } else { self.footprint.add(wanted) }
     }
 
     /// `None` for a row that is new in this transaction, and has only a rowid to tell it by.
@@ -288,18 +361,43 @@ impl Notes {
     }
 
     pub fn note_write(&mut self, table: Id) {
-        if self.heeds_changes() {
+        include(&mut self.footprint.written, table);
+        if self.locks_changes() {
             self.want(Wanted::on_table(table, Mode::RowExclusive, IfLocked::Wait));
         }
     }
 
-    /// A foreign key has come to refer to this row.
-    pub fn note_reference<'a>(&mut self, table: Id, key: impl Iterator<Item = Cell<'a>>) {
+    /// A foreign key has come to refer to this row. One that is `deferred` locks it only when it is checked.
+    pub fn note_reference<'a>(
+        &mut self,
+        table: Id,
+        key: impl Iterator<Item = Cell<'a>>,
+        deferred: Option<Id>,
+    ) {
         let on_table = Wanted::on_table(table, Mode::RowShare, IfLocked::Wait);
-        self.want(on_table);
-        if let Some(target) = self.target(table, key) {
-            self.want(Wanted { target, mode: Mode::AccessShare, ..on_table });
+        let on_row =
+            self.target(table, key).map(|target| Wanted { target, mode: Mode::AccessShare, ..on_table });
+        for wanted in [on_table].into_iter().chain(on_row) {
+            match deferred {
+                Some(foreign_key) => self.footprint.defer(foreign_key, wanted),
+                None => self.want_for_change(wanted),
+            }
         }
+    }
+
+    pub fn note_check(&mut self, foreign_keys: &[Id]) {
+        self.footprint.take_deferred(foreign_keys).into_iter().for_each(|wanted| self.want(wanted));
+    }
+
+    /// Some of this table's rows are updated or deleted. Returns whether each is to be [noted](Self::note_change).
+    pub fn note_changes(&mut self, table: Id) -> bool {
+        if self.own.is_step && !self.footprint.has_probed {
+            include(&mut self.footprint.stirred, table);
+        }
+        if !self.heeds_changes() {
+            self.footprint.omit_rows_of(table);
+        }
+        self.heeds_changes()
     }
 
     pub fn note_change<'a>(&mut self, table: Id, key: impl Iterator<Item = Cell<'a>>, keeps_keys: bool) {
@@ -313,7 +411,7 @@ impl Notes {
                 (false, true) => Mode::RowExclusive,
                 (false, false) => Mode::KeyChange,
             };
-            self.want(Wanted { table, target, mode, if_locked: IfLocked::Wait });
+            self.want_for_change(Wanted { table, target, mode, if_locked: IfLocked::Wait });
         }
     }
 }

@@ -2,17 +2,40 @@
 //!
 //! A replay must give SKIP LOCKED the rows that its client was given, even if a new job has come to stand before them. But
 //! stored code may go another way in a replay, and must not then pass over a free row. So each query that looks at locks has
-//! a number. One that took rows keeps to them, and so does each query of a statement that changed nothing. Any other
-//! skips only the rows that are locked, or were the first time.
+//! a name. One that took rows keeps to them, and so does each query of a statement that changed nothing. One that found none
+//! still finds none, if only somebody else's change to a row can have brought that row in. Any other skips only the rows that
+//! are locked, or were the first time.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{IfLocked, Mode, Target, Wanted};
+use super::{Footprint, IfLocked, Mode, Target, Wanted};
+use crate::catalog::Id;
 
-/// Stands for all the queries of a statement that has changed nothing. The others are numbered from 1.
+/// Stands for all the queries of a statement that has changed nothing.
 pub(super) const EVERY_QUERY: u32 = 0;
+/// Only tells a first run that has nothing to remark from one that the last release made, which knew no remarks.
+pub(super) const NO_QUERY: u32 = 1;
+/// Says that some names stand for busy locks, which format 12 has no other way to send.
+const SOME_ARE_BUSY: u32 = 2;
+
+pub(super) fn name(parts: &impl serde::Serialize) -> u32 {
+    (xxh3_64(&postcard::to_stdvec(parts).expect("plain data serializes")) as u32).max(SOME_ARE_BUSY + 1)
+}
+
+/// Names a statement's queries by a hash of their text, and by how often that has run.
+#[derive(Default)]
+pub(super) struct Names(BTreeMap<u64, u32>);
+
+impl Names {
+    pub fn next(&mut self, text: u64) -> u32 {
+        name(&(text, *self.0.entry(text).and_modify(|runs| *runs += 1).or_default()))
+    }
+}
 
 /// These travel among an answer's locks, as if SKIP LOCKED had taken them.
 impl Wanted {
@@ -20,14 +43,21 @@ impl Wanted {
         Self { table: 0, target, mode: Mode::AccessShare, if_locked: IfLocked::Skip }
     }
 
-    /// Says that the query with this number keeps to its rows.
-    pub(super) fn remark_on_query(number: u32) -> Self {
-        Self::remark(Target::Table(number))
+    /// Says that the first run has come to whatever has this name.
+    pub(super) fn remark_on_query(name: u32) -> Self {
+        Self::remark(Target::Table(name))
     }
 
-    /// Says that another transaction had this lock. The last release could not read that.
-    pub(super) fn remark_on_busy(&self) -> Option<Self> {
-        (pages::active_format() >= 13).then(|| Self::remark(self.as_busy()))
+    /// Says that another transaction had this lock.
+    pub(super) fn remarks_on_busy(&self) -> Vec<Self> {
+        match pages::active_format() >= 13 {
+            true => vec![Self::remark(self.as_busy())],
+            false => vec![Self::remark(self.as_busy_in_format_12()), Self::remark_on_query(SOME_ARE_BUSY)],
+        }
+    }
+
+    fn as_busy_in_format_12(&self) -> Target {
+        Target::Table(name(&self.as_busy()))
     }
 
     /// False for a remark, which nobody takes or waits for.
@@ -62,15 +92,37 @@ impl Replay {
     }
 
     pub fn met_locks(&self) -> bool {
-        matches!(self.first.last(), Some(Target::Busy(_)))
+        matches!(self.first.last(), Some(Target::Busy(_))) || self.came_to(SOME_ARE_BUSY)
     }
 
     pub fn was_busy(&self, wanted: &Wanted) -> bool {
-        self.met_locks() && self.has(wanted.as_busy())
+        self.met_locks() && (self.has(wanted.as_busy()) || self.has(wanted.as_busy_in_format_12()))
+    }
+
+    pub fn came_to(&self, name: u32) -> bool {
+        self.has(Target::Table(name))
+    }
+
+    /// Such a first run says only which rows it took, so its replay takes those and no others.
+    pub fn is_of_last_release(&self) -> bool {
+        !matches!(self.first.first(), Some(Target::Table(_)))
+    }
+
+    fn rows_taken(&self) -> usize {
+        let before = |target| self.first.partition_point(|it| *it < target);
+        before(Target::Busy(0)) - before(Target::Row(0))
+    }
+
+    /// Whether a search of these tables, which the first run made with the same arguments, may pass over what it did not find
+    /// then. A row that is new or changed counts as still locked by its writer. But our own writes must have no part in it.
+    pub fn may_miss_rows(&self, searched: &[Id], own: &Footprint, locked: Id) -> bool {
+        let mut others = searched.iter().filter(|&&table| table != locked);
+        !searched.iter().any(|table| own.stirred.contains(table))
+            && (searched.len() == 1 || self.rows_taken() > 0 && !others.any(|it| own.written.contains(it)))
     }
 
     pub fn keeps_to_its_rows(&self, query: u32) -> bool {
-        self.has(Target::Table(EVERY_QUERY)) || self.has(Target::Table(query))
+        self.came_to(EVERY_QUERY) || self.came_to(query)
     }
 
     /// Returns whether the first run took it too.
@@ -82,8 +134,7 @@ impl Replay {
 
     /// Whether the statement may change anything, given the free rows that it has passed over.
     pub fn may_change(&self) -> bool {
-        let took = self.first.iter().filter(|it| matches!(it, Target::Row(_))).count();
         !self.has_passed_free_row
-            || !self.has_strayed && self.retaken.len() == took && !self.has(Target::Table(EVERY_QUERY))
+            || !self.has_strayed && self.retaken.len() == self.rows_taken() && !self.came_to(EVERY_QUERY)
     }
 }

@@ -83,6 +83,7 @@ pub fn set_constraints(connection: &Connection, schema: &Schema, named: &[Id], d
     if deferred {
         return Ok(());
     }
+    connection.context().locks.note_check(&named);
     fire_deferred(connection, schema, |id| named.contains(&id))?;
     named.iter().try_for_each(|&id| check_deferred(connection, schema, Some(id)))
 }

@@ -162,20 +162,24 @@ impl Changer<'_> {
         Ok(is_there)
     }
 
-    /// FOR KEY SHARE, as in PostgreSQL. A deferred key locks nothing while its transaction is open. COMMIT runs the statement
-    /// again if others hold locks, and waits for them then.
+    /// FOR KEY SHARE, as in PostgreSQL. A deferred key locks it only at SET CONSTRAINTS, or else waits for it at COMMIT.
     fn lock_parent(&self, link: &Link, child: &Row) -> Result<()> {
         let (connection, types) = (self.runner.connection, &link.parent_locator);
         let (is_heeded, is_open) = {
             let locks = &connection.context().locks;
             (locks.heeds_changes(), locks.locking.listing != crate::locks::Listing::Taken)
         };
-        if is_heeded
-            && !(is_open && link.key.deferrable && self.is_deferred(link.key.id, link.key.deferred)?)
-            && let Some(parent) = self.runner.first(&link.parent_exists, Inputs::of(child), types)?
-        {
+        if !is_heeded {
+            connection.context().locks.footprint.omit_rows_of(link.key.parent);
+        } else if let Some(parent) = self.runner.first(&link.parent_exists, Inputs::of(child), types)? {
+            let is_deferred =
+                is_open && link.key.deferrable && self.is_deferred(link.key.id, link.key.deferred)?;
             let key = types.iter().zip(&parent).map(|(ty, value)| ty.to_cell(value));
-            connection.context().locks.note_reference(link.key.parent, key);
+            connection.context().locks.note_reference(
+                link.key.parent,
+                key,
+                is_deferred.then_some(link.key.id),
+            );
         }
         Ok(())
     }

@@ -108,7 +108,7 @@ impl<'a> Changer<'a> {
     /// For a row that becomes `new`, or is deleted. Returns whether any more are of interest.
     pub fn lock_row(&self, table: &Writer, row: &[Value], new: Option<&Row>) -> bool {
         let locks = &mut self.runner.connection.context().locks;
-        if !locks.heeds_changes() {
+        if !locks.note_changes(table.locked_as) {
             return false;
         }
         let keeps_keys = new.is_some_and(|new| table.referable.iter().all(|&at| row[at] == new[at]));

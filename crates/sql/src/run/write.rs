@@ -99,6 +99,7 @@ impl Changer<'_> {
                 count = connection.sqlite().changes();
                 if count > 0 {
                     connection.file.note_deletion();
+                    connection.context().locks.note_changes(write.table.locked_as);
                 }
             }
             Step::Write(write)
@@ -108,6 +109,9 @@ impl Changer<'_> {
                     && !connection.context().locks.heeds_changes() =>
             {
                 count = self.update_in_place(write, plan, assignment, output)?;
+                if count > 0 {
+                    connection.context().locks.note_changes(write.table.locked_as);
+                }
             }
             Step::Write(write) => {
                 if write.table.is_edited() || write.on_conflict().is_some_and(|it| it.update.is_some()) {

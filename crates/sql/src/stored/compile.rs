@@ -63,6 +63,8 @@ pub struct Compiled {
     pub shares_cursors: bool,
     pub may_end_transactions: bool,
     pub can_run_across: OnceLock<bool>,
+    /// Whether its words say that it may try a lock without waiting.
+    pub may_claim: OnceLock<bool>,
     /// One for each of the program's fragments.
     pub prepared: Vec<Mutex<Option<Arc<Prepared>>>>,
     /// The search path that found its types.
@@ -184,6 +186,7 @@ impl Compiled {
             shares_cursors: written.shares_cursors(),
             may_end_transactions: is_plain && (function.is_procedure || name == super::frame::INLINE),
             can_run_across: OnceLock::new(),
+            may_claim: OnceLock::new(),
             path: path.into(),
             weight: Weight::default(),
             program,

@@ -50,6 +50,7 @@ pub struct Outcome {
     pub count: u64,
     /// `None` for an empty statement.
     pub prepared: Option<Arc<Prepared>>,
+    pub arguments: Row,
 }
 
 impl<'a> Frame<'a> {
@@ -129,8 +130,20 @@ impl<'a> Frame<'a> {
             return Err(SqlError::new(SqlState::NOT_SUPPORTED, message).with_hint("Declare it VOLATILE."));
         }
         let arguments = prepared.uses.arguments.iter().map(|it| it.read(data)).collect::<Result<Row>>()?;
-        let count = nested::run(self.connection, plan, &arguments, &self.transitions, &mut rows)?;
-        Ok(Outcome { shape: prepared.shape.clone(), rows: rows.rows, count, prepared: Some(prepared) })
+        let count = nested::run(
+            self.connection,
+            (plan, prepared.hash_of_text),
+            &arguments,
+            &self.transitions,
+            &mut rows,
+        )?;
+        Ok(Outcome {
+            shape: prepared.shape.clone(),
+            rows: rows.rows,
+            count,
+            prepared: Some(prepared),
+            arguments,
+        })
     }
 
     /// The text and the arguments of an EXECUTE.

@@ -163,7 +163,7 @@ impl<'a> Frame<'a> {
         {
             return Ok(());
         }
-        let Outcome { shape, rows, count, prepared } = self.query(query, wanted)?;
+        let Outcome { shape, rows, count, prepared, .. } = self.query(query, wanted)?;
         let command = prepared.map(|it| it.plan.command);
         let changes =
             matches!(command, Some(Command::Insert | Command::Update | Command::Delete | Command::Merge));

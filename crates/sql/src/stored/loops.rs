@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 use syntax::plpgsql::{Cycle, Motion, Place, Sql, Statement};
 use values::{Result, Type, Value, fail};
 
-use super::{assign::conform, frame::Frame, interpret::Flow, pause::Turn};
+use super::{assign::conform, frame::Frame, interpret::Flow, pause::Turn, prepare::Prepared};
 use crate::{
     Command,
+    locks::Loop,
     objects::Declared,
     run::{Collected, Row},
     variables::{Datum, Shape},
@@ -40,16 +41,24 @@ impl<'a> Frame<'a> {
         cycle: &'a Cycle,
         body: &'a [Statement],
     ) -> Result<Flow<'a>> {
-        let (place, mut has_run) = (self.place, false);
-        let mut course =
-            if let Some(Turn::Loop(course)) = self.retrace() { course } else { self.set_out(cycle)? };
+        let (place, mut has_run, mut claiming) = (self.place, false, None);
+        let mut course = if let Some(Turn::Loop(course)) = self.retrace() {
+            course
+        } else {
+            self.set_out(cycle, &mut claiming)?
+        };
         let flow = loop {
             self.place = place;
+            if let (Some(claiming), Course::Rows { rows, .. }) = (&claiming, &course) {
+                self.connection.context().locks.turn(claiming, rows.front().map(|row| &row[..]));
+            }
             if !self.is_retracing() && !self.next_turn(cycle, &mut course)? {
                 break Flow::On;
             }
             has_run = true;
-            match self.statements(body)? {
+            let flow = self.statements(body);
+            claiming.iter().for_each(|claiming| self.connection.context().locks.turn(claiming, None));
+            match flow? {
                 Flow::On => {}
                 Flow::Continue(target) if target.is_none() || target == label => {}
                 Flow::Exit(target) if target.is_none() || target == label => break Flow::On,
@@ -72,8 +81,23 @@ impl<'a> Frame<'a> {
         Ok(flow)
     }
 
+    /// If the loop over this query may be there to claim its rows, a replay must know which of them are new.
+    fn begin_claiming(&self, query: &Prepared, arguments: &[Value]) -> Option<Box<Loop>> {
+        let mentions = |word: &str| {
+            let mut windows =
+                self.compiled.program.fragments.iter().flat_map(|it| it.text.as_bytes().windows(word.len()));
+            windows.any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
+        };
+        let locks = &mut self.connection.context().locks;
+        let may_claim = || mentions("pg_try_advisory_xact") || mentions("locked");
+        if !locks.is_step() || !self.compiled.may_claim.get_or_init(may_claim) {
+            return None;
+        }
+        locks.begin_loop(&query.plan, query.hash_of_text, arguments).map(Box::new)
+    }
+
     #[inline(never)]
-    fn set_out(&mut self, cycle: &Cycle) -> Result<Course> {
+    fn set_out(&mut self, cycle: &Cycle, claiming: &mut Option<Box<Loop>>) -> Result<Course> {
         Ok(match cycle {
             Cycle::While(_) => Course::Open,
             &Cycle::Count { variable: _, is_reversed, from, to, step } => {
@@ -86,6 +110,8 @@ impl<'a> Frame<'a> {
             }
             Cycle::Rows(places, query) => {
                 let outcome = self.query(query, Collected::all())?;
+                *claiming =
+                    outcome.prepared.as_ref().and_then(|it| self.begin_claiming(it, &outcome.arguments));
                 let Some(shape) = outcome.shape else {
                     fail!(INVALID_CURSOR_DEFINITION, "cannot open this query as cursor")
                 };

@@ -57,7 +57,7 @@ pub fn open(plan: &Plan, schema: &Schema, is_read_to_the_end: bool) -> Open {
 /// Returns how many rows it gave or changed.
 pub fn run(
     connection: &Connection,
-    plan: &Plan,
+    (plan, text): (&Plan, u64),
     arguments: &[Value],
     transitions: &[Transition],
     rows: &mut Collected,
@@ -92,7 +92,7 @@ pub fn run(
 
     let mut context = connection.context();
     let outer_query = context.locks.begin_query(own.depth);
-    context.locks.want_tables(plan);
+    context.locks.begin_plan(plan, text, arguments);
     context.running().overlap.begin(own);
     let outer = (std::mem::take(&mut context.shelf), std::mem::replace(&mut context.writes, plan.writes));
     context.shelf.transitions.extend(transitions.iter().map(|table| (table.clone(), None)));

@@ -269,6 +269,6 @@ impl<'a> Frame<'a> {
         let rows =
             answer.rows().map(|row| row.fields().zip(&fields).map(read).collect()).collect::<Result<_>>()?;
         let shape = answer.columns.is_some().then(|| Arc::new(Shape { fields, ty: None }));
-        Ok(Outcome { shape, rows, count: answer.count, prepared: None })
+        Ok(Outcome { shape, rows, count: answer.count, ..Outcome::default() })
     }
 }

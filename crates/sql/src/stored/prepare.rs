@@ -21,6 +21,7 @@ use crate::{
 
 pub struct Prepared {
     pub plan: Plan,
+    pub hash_of_text: u64,
     pub uses: Uses,
     /// That of its rows, if it gives any.
     pub shape: Option<Arc<Shape>>,
@@ -111,6 +112,7 @@ impl Prepared {
         }
         Ok(Self {
             plan,
+            hash_of_text: xxhash_rust::xxh3::xxh3_64(text.as_bytes()),
             uses,
             shape,
             meaning,

@@ -7,6 +7,7 @@ mod in_place;
 mod indexes;
 mod limits;
 mod online;
+mod replays;
 mod sequences;
 mod staging;
 mod stored;

@@ -184,7 +184,7 @@ pub(super) fn release_undone(holder: &Holder, step: usize, ran: &Ran) {
         let all =
             ran.effects().flat_map(|answer| locks_of(answer).filter(|it| !is_undone(answer, it.target)));
         let standing = Set::from_iter(all.map(|it| it.target));
-        holder.release(step..usize::MAX, |target| standing.contains(&target));
+        holder.undo_blocks(step..usize::MAX, |target| standing.contains(&target));
     }
 }
 

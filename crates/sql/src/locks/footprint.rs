@@ -1,0 +1,115 @@
+//! What a transaction's work so far has to do with locks. It goes with the image that the work has made, so whoever is about
+//! to commit that image can tell, without running anything again, whether another transaction has locked part of it since.
+
+use std::{mem, sync::Arc};
+
+use super::{IfLocked, Mode, Wanted};
+use crate::catalog::Id;
+
+/// Beyond so many locks, which take 2.4 MB, only their tables are kept.
+const MOST_LOCKS: usize = 100_000;
+/// Each step copies so many at most. Earlier ones are shared.
+const MOST_RECENT: usize = 64;
+const MOST_DEFERRED: usize = 1000;
+
+#[derive(Clone, Default)]
+pub struct Footprint {
+    /// Each is larger than the next.
+    earlier: Vec<Arc<[Wanted]>>,
+    recent: Vec<Wanted>,
+    count: usize,
+    /// The tables in which it has changed or referred to rows that it does not list.
+    unlisted: Vec<Id>,
+    pub(super) written: Vec<Id>,
+    /// The tables in which it had updated or deleted rows before it first looked for a free one.
+    pub(super) stirred: Vec<Id>,
+    pub(super) has_probed: bool,
+    /// The locks that each deferred foreign key takes when it is checked.
+    deferred: Option<Arc<Vec<(Id, Wanted)>>>,
+    pub(super) is_of_steps: bool,
+}
+
+pub(super) fn include(tables: &mut Vec<Id>, table: Id) {
+    if !tables.contains(&table) {
+        tables.push(table);
+    }
+}
+
+impl Footprint {
+    /// All that it has wanted, whether or not it holds them.
+    pub fn locks(&self) -> impl Iterator<Item = Wanted> {
+        let of_write = |&table| Wanted::on_table(table, Mode::RowExclusive, IfLocked::Wait);
+        self.listed().chain(self.written.iter().map(of_write))
+    }
+
+    fn listed(&self) -> impl Iterator<Item = Wanted> {
+        self.earlier.iter().flat_map(|some| some.iter()).chain(&self.recent).copied()
+    }
+
+    pub fn tables_of_unlisted_rows(&self) -> &[Id] {
+        &self.unlisted
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.count == 0 && self.written.is_empty() && !self.has_probed
+    }
+
+    pub(crate) fn size_in_bytes(&self) -> usize {
+        self.count * size_of::<Wanted>()
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.count >= MOST_LOCKS
+    }
+
+    pub(super) fn add(&mut self, wanted: Wanted) {
+        if self.is_full() {
+            self.omit_rows_of(wanted.table);
+        } else if !self.recent.iter().rev().take(8).any(|recent| *recent == wanted) {
+            self.recent.push(wanted);
+            self.count += 1;
+        }
+    }
+
+    pub(crate) fn omit_rows_of(&mut self, table: Id) {
+        include(&mut self.unlisted, table);
+    }
+
+    pub(super) fn defer(&mut self, key: Id, wanted: Wanted) {
+        self.add(wanted);
+        let deferred = self.deferred.get_or_insert_default();
+        if deferred.len() < MOST_DEFERRED && !deferred.contains(&(key, wanted)) {
+            Arc::make_mut(deferred).push((key, wanted));
+        }
+    }
+
+    pub(super) fn take_deferred(&mut self, keys: &[Id]) -> Vec<Wanted> {
+        let Some(deferred) = &mut self.deferred else { return Vec::new() };
+        Arc::make_mut(deferred).extract_if(.., |(key, _)| keys.contains(key)).map(|it| it.1).collect()
+    }
+
+    /// At the end of one stretch of a run. Only the image of an open transaction keeps it.
+    pub(crate) fn report(&mut self, of_run: &mut Self, ends_transaction: bool) {
+        if self.is_of_steps && !ends_transaction {
+            self.share();
+            *of_run = self.clone();
+        } else if self.is_of_steps || of_run.is_empty() {
+            *of_run = mem::take(self);
+        } else {
+            let own = mem::take(self);
+            own.listed().for_each(|wanted| of_run.add(wanted));
+            own.unlisted.into_iter().for_each(|table| of_run.omit_rows_of(table));
+            own.written.into_iter().for_each(|table| include(&mut of_run.written, table));
+        }
+    }
+
+    fn share(&mut self) {
+        if self.recent.len() > MOST_RECENT {
+            let mut newest = mem::take(&mut self.recent);
+            while let Some(before) = self.earlier.pop_if(|before| before.len() <= 2 * newest.len()) {
+                newest.splice(..0, before.iter().copied());
+            }
+            self.earlier.push(newest.into());
+        }
+    }
+}
