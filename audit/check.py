@@ -13,6 +13,7 @@ import itertools
 import json
 import math
 
+import deadlocks
 from workload import ALL_CELLS, DATABASES, GUARD, OPENING_CENTS, TENANTS, pad
 
 CHECKS = [
@@ -262,7 +263,9 @@ class Checker:
                 allowed += ["57014"] * bool(transaction["interrupt"]) + ["25P02", "3B001"] * failed
                 allowed += ["3D000"] * (step["op"] == "lodge" and step["effect"] == "drop")
                 # One that stays open locks the rows that it changes. A read waits for no lock.
-                allowed += ["40P01"] * (not is_whole(transaction) and not step["sql"].startswith("SELECT"))
+                if code == "40P01" and not is_whole(transaction) and not step["sql"].startswith("SELECT"):
+                    self.counts["deadlocks"] += 1
+                    allowed += ["40P01"] * deadlocks.shows_cycle(self.record["transactions"], transaction, step)
                 allowed += ["22P03"] * (step.get("format") == "binary")  # A type changed just before COPY began.
                 if code not in allowed:
                     self.fail("error", f"{transaction['id']} heard {code} {step['message']} for {step['sql']}")

@@ -51,6 +51,8 @@ def forgeries(record, truth):
     end = record["end"][claim["db"]]
     yield "invented", "a payment is there twice", forged(end, receipts=end["receipts"] + end["receipts"][:1])
     yield "answer", "a serial differs from the one returned", forged(claim, rows=[["-1"]])
+    _, first = find("committed", lambda t, s: t["style"] == "interactive" and s["op"] == "append")
+    yield "error", "a deadlock has no cycle", forged(first, error="40P01", message="deadlock detected")
 
     _, read = find("committed", lambda t, s: t["steps"] == [s] and s["op"] == "read" and int(s["rows"][0][1]) > 50)
     cell, n, trail, cents, digest = read["rows"][0]

@@ -1,6 +1,7 @@
 //! The locks on rows and tables that a statement wants. The engine never waits: it runs the statement, and lists them in its
 //! answer. Its caller keeps the locks, and runs the statement again if it had to wait.
 
+mod definitions;
 mod footprint;
 mod notes;
 mod replay;
@@ -14,6 +15,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub use self::footprint::Footprint;
 pub(crate) use self::notes::{Loop, Mark, NewRows, Notes};
 use crate::catalog::Id;
+
+/// Stands for a table whose rows are [definitions](Wanted::on_definition).
+pub(crate) const DEFINITIONS: Id = Id::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Mode {
@@ -122,6 +126,13 @@ pub struct Wanted {
 impl Wanted {
     pub(crate) fn on_table(table: Id, mode: Mode, if_locked: IfLocked) -> Self {
         Self { table, target: Target::Table(table), mode, if_locked }
+    }
+
+    /// A relation's definition counts as a row, which LOCK TABLE shares and a definition changes. So a definition waits for
+    /// those who have locked its table in so many words, and not for all who merely use it.
+    pub(crate) fn on_definition(relation: Id, mode: Mode, if_locked: IfLocked) -> Self {
+        let target = Target::row(DEFINITIONS, [Cell::Integer(relation.into())].into_iter());
+        Self { table: DEFINITIONS, target, mode, if_locked }
     }
 }
 

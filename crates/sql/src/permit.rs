@@ -171,7 +171,7 @@ pub fn check_call(connection: &Connection, function: Id) -> Result<()> {
 /// A role that may only read a database neither changes nor locks anything in it, whatever has been granted there, and
 /// whoever owns the functions that it calls.
 pub fn check_reader(plan: &Plan, held: Privileges) -> Result<()> {
-    let locks = || plan.probes_locks || plan.table_locks.iter().any(|lock| lock.mode > Mode::RowExclusive);
+    let locks = || plan.table_locks.iter().any(|lock| lock.mode > Mode::AccessShare);
     match plan.work {
         _ if !held.only_read() || !(plan.writes || locks()) => Ok(()),
         Work::Define(_) => Err(of_change(only_reads(), plan.command)),

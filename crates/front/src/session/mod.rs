@@ -30,6 +30,7 @@ mod late_settings;
 mod left_open;
 mod listening;
 mod local;
+mod lookahead;
 mod memory;
 mod modes;
 mod named;
@@ -160,6 +161,8 @@ struct Session<'a, B: Backend> {
     /// The CALL or DO that is running has ended a transaction of its own.
     call_has_committed: bool,
     checkpoint: Option<Checkpoint<B::Transaction>>,
+    /// A COMMIT or ROLLBACK is [among the rest of the input](lookahead).
+    end_has_arrived: bool,
     pending: Pending,
     launched: Option<Box<Launched<B::Flight>>>,
     /// The backend has answered since replies were last sent.
@@ -239,6 +242,7 @@ impl<'a, B: Backend> Session<'a, B> {
             in_doubt: None,
             call_has_committed: false,
             checkpoint: None,
+            end_has_arrived: false,
             pending: Pending::default(),
             launched: None,
             replies: client.replies,
@@ -375,6 +379,7 @@ impl<'a, B: Backend> Session<'a, B> {
     /// Handles whole messages until there are replies to send, and returns how many bytes it took.
     async fn feed(&mut self, input: &[u8]) -> usize {
         (self.position.next, self.waited, self.spent) = (0, false, 0);
+        let mut last_end = None;
         loop {
             self.memory.scanned_bytes = 0;
             if self.has_overrun_its_turn() {
@@ -390,6 +395,11 @@ impl<'a, B: Backend> Session<'a, B> {
                         self.set_checkpoint(self.position);
                     }
                     self.position.next += frame.size();
+                    // A query looks through its own statements.
+                    let rest = self.position.next - if frame.tag == b'Q' { 0 } else { frame.size() };
+                    self.end_has_arrived = (frame.tag == b'Q' || self.block.is_begun())
+                        && self.checkpoint.is_some()
+                        && rest < *last_end.get_or_insert_with(|| self.find_last_end(input, rest));
                     (self.position.origin, self.position.portal) = (Origin::Extended, None);
                     match self.in_doubt.take() {
                         Some(doubt) => self.answer_in_doubt(doubt, frame),
@@ -510,8 +520,11 @@ impl<'a, B: Backend> Session<'a, B> {
             self.opens_block = has(|it| matches!(it, Control::Begin { .. }))
                 && !has(|it| matches!(it, Control::Commit { .. } | Control::Rollback { .. }));
         }
+        let ends_later = self.end_has_arrived;
+        let last_end = scanned.iter().rposition(|it| it.as_ref().is_ok_and(lookahead::ends_block));
         let mut statements = scanned.into_iter().enumerate().skip(start.done);
         while let Some((done, statement)) = statements.next() {
+            self.end_has_arrived = ends_later || last_end >= Some(done);
             self.set_checkpoint(Position { done, ..start });
             self.spend_on(statement.as_ref().ok(), 1).await?;
             self.begin_statement(statement.as_ref().ok(), is_implicit)?;

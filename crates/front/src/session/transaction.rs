@@ -246,8 +246,7 @@ impl<B: Backend> Session<'_, B> {
 
     /// Runs the pending statements, or the first few of them, in the interactive transaction.
     async fn run_batch(&mut self, Batch { mut statements, time }: Batch, early_counts: bool) -> Outcome {
-        // One that can still run again may have arrived whole, and then it must not be able to deadlock.
-        statements.iter_mut().for_each(|routed| routed.terms.locks_changes = self.checkpoint.is_none());
+        statements.iter_mut().for_each(|routed| routed.terms.locks_changes = !self.may_have_arrived_whole());
         // Their answers come before the commit, and say what has to be audited.
         statements.iter_mut().for_each(|routed| routed.statement.is_unaudited = false);
         let used = statements.iter().map(|routed| &routed.database).chain(&self.block.least_patient);

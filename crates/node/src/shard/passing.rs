@@ -103,6 +103,10 @@ impl Passing {
         Ok(())
     }
 
+    pub fn has_failed(&self) -> bool {
+        self.failure.is_some()
+    }
+
     fn leave(&self) {
         self.passes.release(LAST_STEP..usize::MAX, |_| false);
     }

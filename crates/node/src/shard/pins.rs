@@ -35,7 +35,7 @@ use crate::{
     shared::Context,
 };
 
-/// A pin keeps old pages in memory and in the bucket, so a forgotten one must end. One with locks lasts as long as its claim.
+/// A pin keeps old pages in memory and in the bucket, so a forgotten one must end. One with a claim lasts as long as that.
 pub const PIN_TERM: Duration = Duration::from_secs(600);
 /// Most transactions are over by then, and so cost no question.
 const ASK_AFTER: Duration = Duration::from_secs(2);
@@ -201,7 +201,7 @@ impl Pins {
         let (now, roster) = (self.host.now(), self.members.roster());
         self.streams.lapse(now);
         let has_lapsed = |pin: &Pin| {
-            pin.is_idle_for(PIN_TERM, now) && (pin.locks.is_none() || pin.claim.is_none())
+            pin.is_idle_for(PIN_TERM, now) && pin.claim.is_none()
                 || pin.reader.evicted.initialized()
                 || pin.is_recalled()
                 || pin.claim.is_some_and(|claim| roster.gone.contains(&claim.node))

@@ -123,6 +123,8 @@ struct State {
     holders: Map<Token, (Weak<Holder>, Requests)>,
     /// What the latest commits had locked, each with the version that it built on.
     committed: VecDeque<(Target, Version)>,
+    /// The latest such version for which some of that has been dropped.
+    forgotten: Option<Version>,
 }
 
 impl State {
@@ -154,6 +156,8 @@ pub struct Holder {
     locks: Arc<RowLocks>,
     pub transaction: Token,
     pub reservation: Mutex<Option<Reservation>>,
+    /// The tip when it last took a lock. Its rows have not changed since, but may have changed and changed back before.
+    pub holds_since: Mutex<Version>,
     is_broken: AtomicBool,
 }
 
@@ -204,21 +208,28 @@ impl RowLocks {
         self.is_in_use.store(true, SeqCst);
         let (known, _) = state.holders.entry(transaction).or_default();
         known.upgrade().unwrap_or_else(|| {
-            let (reservation, is_broken) = Default::default();
-            let holder = Arc::new(Holder { locks: self.clone(), transaction, reservation, is_broken });
+            let (reservation, holds_since, is_broken) = Default::default();
+            let holder =
+                Arc::new(Holder { locks: self.clone(), transaction, reservation, holds_since, is_broken });
             *known = Arc::downgrade(&holder);
             holder
         })
     }
 
     /// Its commit has been appended after `version`. The next in line builds on that, and does not wait for the bucket.
-    pub fn finish(&self, transaction: Token, version: Version) {
+    /// `passed` are the rows that it has locked only in its last run.
+    pub fn finish(&self, transaction: Option<Token>, passed: impl Iterator<Item = Target>, version: Version) {
         let state = &mut *self.state.lock();
-        let Some((_, asked)) = state.holders.get(&transaction) else { return };
-        let rows = asked.iter().filter(|(target, _)| matches!(target, Target::Row(_)));
-        state.committed.extend(rows.take(REMEMBERED_COMMITS).map(|&(target, _)| (target, version)));
-        state.committed.drain(..state.committed.len().saturating_sub(REMEMBERED_COMMITS));
-        state.release(transaction, ALL_STEPS, |_, _| false);
+        let asked =
+            transaction.and_then(|it| state.holders.get(&it)).into_iter().flat_map(|(_, asked)| asked);
+        let rows = asked.map(|it| it.0).chain(passed).filter(|target| matches!(target, Target::Row(_)));
+        for target in rows.take(REMEMBERED_COMMITS + 1) {
+            if state.committed.len() == REMEMBERED_COMMITS {
+                state.forgotten = state.committed.pop_front().map(|(_, base)| base);
+            }
+            state.committed.push_back((target, version));
+        }
+        transaction.inspect(|&transaction| state.release(transaction, ALL_STEPS, |_, _| false));
     }
 
     /// What the open transactions hold, for the shard's next owner.
@@ -248,14 +259,12 @@ impl RowLocks {
             .any(|(locked, base)| *locked == target && settled_to_tip.contains(base))
     }
 
-    /// The version that the latest holder of any of these built its commit on.
+    /// The version that the latest holder of any of these built its commit on, or may have.
     pub fn last_commit_of(&self, targets: &Set<Target>) -> Option<Version> {
-        self.state
-            .lock()
-            .committed
-            .iter()
-            .rfind(|(target, _)| targets.contains(target))
-            .map(|(_, base)| *base)
+        let state = self.state.lock();
+        let known =
+            state.committed.iter().rfind(|(target, _)| targets.contains(target)).map(|(_, base)| *base);
+        known.or(state.forgotten.filter(|_| !targets.is_empty()))
     }
 }
 

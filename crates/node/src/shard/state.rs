@@ -310,11 +310,14 @@ impl Shard {
     }
 
     /// The part commits on top of `version`. If it has no steps, it is only a transaction's errand to a sequence.
-    pub fn release_rows(&self, part: &Part, version: protocol::Version) {
-        part.interactive
-            .filter(|_| part.course.steps > 0)
-            .zip(self.row_locks.get())
-            .inspect(|(transaction, locks)| locks.finish(*transaction, version));
+    pub fn release_rows(&self, part: &Part, footprint: &sql::locks::Footprint, version: protocol::Version) {
+        let is_new = |lock: &sql::locks::Wanted| lock.mode.stops_writers() && !part.statements.is_empty();
+        let mut passed = footprint.locks().filter(is_new).map(|lock| lock.target).peekable();
+        let transaction =
+            part.interactive.filter(|_| part.course.steps > 0 && self.row_locks.get().is_some());
+        if transaction.is_some() || passed.peek().is_some() {
+            self.row_locks.get_or_init(Arc::default).finish(transaction, passed, version);
+        }
     }
 
     /// A waiter that holds other locks gives up if this one's holder is out of order, or stays slow.

@@ -137,6 +137,7 @@ impl Streams {
                     (stream.next_window, stream.used_at) = (next_window.saturating_add(1), shared.host.now());
                     self.keep(stream);
                     return Ok(Run {
+                        footprint: Default::default(),
                         answers: vec![answer],
                         result: Ok(image.clone()),
                         drawn: Vec::new(),

@@ -102,6 +102,12 @@ impl JointSnapshots {
         };
         match (results.await, plan.goal) {
             (Ok((results, anchors)), Goal::Pin) => Ok(Reply::Anchored(results, anchors)),
+            // It has waited for a locked row. On a busy one, every snapshot would be too old by then.
+            (Err(Refusal::Outdated), Goal::Commit | Goal::Rollback) => {
+                self.unpin(plan, &pins);
+                Box::pin(self.coordinator.coordinate(plan, Deadline::of_arrival(self.host.now()), cancel))
+                    .await
+            }
             (results, _) => {
                 self.unpin(plan, &pins);
                 results.map(|(results, _)| Reply::Results(results))

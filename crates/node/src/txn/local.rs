@@ -150,7 +150,7 @@ impl LocalTransactions {
             let commits = goal == Goal::Commit && ran.image.is_some();
             // The next holder waits for the shard's lock before it looks at the tip.
             if commits && change.is_some() {
-                shard.release_rows(part, tip.version);
+                shard.release_rows(part, &ran.footprint, tip.version);
             }
             let change = match commits {
                 true => change,

@@ -232,10 +232,29 @@ impl Overlays {
         effort.refused = refused.to_vec();
         pin.reader.tenant.get_or_init(|| part.tenant().clone());
         let before = image.fetched_so_far();
-        let mut ran = pin
+        let ran = pin
             .reader
             .unless_evicted(pin!(self.runner.run_unlocked(shard, &image, part, Goal::Pin, &mut effort)))
-            .await?;
+            .await;
+        let precedes_locks =
+            || pin.locks.as_ref().is_some_and(|it| pin.base.version < *it.holds_since.lock());
+        let mut ran = match ran {
+            Err(Refusal::Retry(Cause::Conflict, _))
+                if matches!(pin.basis, Basis::Ticket(_)) && precedes_locks() =>
+            {
+                return Err(Box::pin(self.outdate(shard)).await?);
+            }
+            // A whole read must see what the holder wrote. A coordinator of the last release would give 40001 for this.
+            Ok(_)
+                if effort.passing.as_ref().is_some_and(|it| !it.has_failed())
+                    && part.interactive.is_none()
+                    && pages::active_format() >= 13
+                    && shard.state.lock().history.newest() != pin.base.version =>
+            {
+                return Err(Refusal::Outdated);
+            }
+            ran => ran?,
+        };
         if let Some(answer) = ran.results.answers.last_mut().filter(|it| it.command == sql::Command::Explain)
         {
             let after = image.fetched_so_far();

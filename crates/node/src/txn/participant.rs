@@ -223,7 +223,7 @@ impl Participant {
         let ticket =
             self.writer.append(&shard, &bid.part, &tip, change, Some(outcome.clone()), Some(stamp))?;
         if goal == Goal::Commit {
-            shard.release_rows(&bid.part, tip.version);
+            shard.release_rows(&bid.part, &ran.footprint, tip.version);
         }
         drop(lock);
         let pin = (goal == Goal::Pin).then_some(hold);

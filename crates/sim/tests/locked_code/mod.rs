@@ -295,8 +295,7 @@ fn a_replay_reads_the_same_clock() {
 }
 
 #[test]
-#[should_panic(expected = "the holder has lost its row")]
-fn known_bug_returning_locks_nothing_before_an_advisory_lock_in_the_first_query() {
+fn returning_locks_its_row_before_an_advisory_lock_in_the_first_query() {
     on_three_nodes(async |cluster| {
         let (mut holder, mut writer) = two_after(cluster, "").await;
         holder.say("BEGIN; UPDATE balance SET cents = cents - 1 RETURNING cents; SELECT pg_advisory_xact_lock(1)").await;
@@ -307,8 +306,7 @@ fn known_bug_returning_locks_nothing_before_an_advisory_lock_in_the_first_query(
 }
 
 #[test]
-#[should_panic(expected = "it has read from before its lock")]
-fn known_bug_a_lock_is_granted_on_a_snapshot_from_before_its_last_holder() {
+fn the_next_holder_sees_what_a_whole_transaction_did_under_the_lock() {
     on_three_nodes(async |cluster| {
         let (mut first, mut second) = two_after(cluster, "").await;
         second.say("BEGIN; TABLE balance").await;
@@ -319,8 +317,7 @@ fn known_bug_a_lock_is_granted_on_a_snapshot_from_before_its_last_holder() {
 }
 
 #[test]
-#[should_panic(expected = "the row has two holders")]
-fn known_bug_locks_through_a_partition_and_its_parent_do_not_meet_without_a_key() {
+fn locks_through_a_partition_and_its_parent_meet_without_a_key() {
     on_three_nodes(async |cluster| {
         let set_up = "CREATE TABLE whole (id int) PARTITION BY RANGE (id); CREATE TABLE part PARTITION OF whole DEFAULT; \
             INSERT INTO whole VALUES (1)";
@@ -335,8 +332,7 @@ fn known_bug_locks_through_a_partition_and_its_parent_do_not_meet_without_a_key(
 }
 
 #[test]
-#[should_panic(expected = "its lock excludes nobody")]
-fn known_bug_a_reader_is_told_that_it_has_locked_a_row() {
+fn a_role_that_may_only_read_is_refused_a_row_lock() {
     on_three_nodes(async |cluster| {
         let (mut writer, _) = two_after(cluster, "").await;
         assert_eq!(ask(cluster, "CREATE USER clerk; GRANT SELECT ON DATABASE shop TO clerk").await, "");
@@ -344,18 +340,28 @@ fn known_bug_a_reader_is_told_that_it_has_locked_a_row() {
         let login = Login { user: "clerk".into(), database: "shop".into(), ..Login::default() };
         let mut reader = Client(Connection::open(cluster.connect(0).unwrap(), &login).await.unwrap());
         let told = [reader.say(LOCK).await, writer.say("SELECT cents FROM balance FOR UPDATE NOWAIT").await];
-        assert_ne!(told, ["100", "100"], "its lock excludes nobody");
+        assert_eq!(told, ["42501", "100"]);
     });
 }
 
 #[test]
-#[should_panic(expected = "its lock excludes nobody")]
-fn known_bug_a_definition_passes_lock_table() {
+fn a_definition_waits_for_lock_table() {
     on_three_nodes(async |cluster| {
         let (mut holder, mut other) = two_after(cluster, "").await;
-        assert_eq!(holder.say("BEGIN; LOCK balance").await, "");
-        let told = other.say("SET lock_timeout = '1s'; ALTER TABLE balance ADD note text").await;
-        assert_ne!(told, "", "its lock excludes nobody");
+        other.say("SET lock_timeout = '1s'").await;
+        for definition in [
+            "ALTER TABLE noise ADD note text",
+            "CREATE INDEX ON noise (n)",
+            "TRUNCATE noise",
+            "DO $$ BEGIN DROP TABLE noise; END $$",
+        ] {
+            assert_eq!(holder.say("BEGIN; LOCK noise IN ROW EXCLUSIVE MODE").await, "");
+            assert_eq!(other.say(definition).await, "55P03", "{definition}");
+            holder.say("COMMIT; TABLE noise").await;
+            assert_eq!(other.say(&format!("BEGIN; {definition}")).await, "");
+            assert_eq!(holder.say("BEGIN; LOCK noise NOWAIT").await, "55P03", "{definition}");
+            join!(holder.say("ROLLBACK"), other.say("ROLLBACK"));
+        }
     });
 }
 
@@ -383,11 +389,8 @@ fn a_worker_whose_code_ran_out_of_jobs_does_not_conflict_with_a_new_one() {
             let (mut worker, mut producer) =
                 two_after(cluster, &format!("{JOBS}; INSERT INTO jobs VALUES (1); {claim}")).await;
             assert_eq!(worker.say("BEGIN; SELECT * FROM claim()").await, "1", "{body}");
-            assert_eq!(
-                producer.say("INSERT INTO jobs VALUES (-2), (2); UPDATE balance SET cents = 7").await,
-                ""
-            );
-            assert_eq!(worker.say("COMMIT; TABLE balance").await, "8", "{body}");
+            assert_eq!(producer.say("INSERT INTO jobs VALUES (-2), (2)").await, "");
+            assert_eq!(worker.say("COMMIT; TABLE balance").await, "101", "{body}");
             assert_eq!(worker.say("TABLE jobs ORDER BY 1").await, "-22");
         });
     }
@@ -395,6 +398,7 @@ fn a_worker_whose_code_ran_out_of_jobs_does_not_conflict_with_a_new_one() {
 
 #[test]
 fn a_search_that_its_own_writes_have_changed_skips_no_free_row() {
+    const SPEND: &str = "DO $$ BEGIN PERFORM spend(60); END $$";
     for search in [
         "DELETE FROM jobs WHERE id = (SELECT id FROM jobs, balance WHERE cents < 0 LIMIT 1 FOR UPDATE OF jobs SKIP LOCKED)",
         "PERFORM FROM balance WHERE cents < 0 FOR UPDATE SKIP LOCKED; IF FOUND THEN DELETE FROM jobs; END IF",
@@ -408,10 +412,7 @@ fn a_search_that_its_own_writes_have_changed_skips_no_free_row() {
             );
             let (mut first, mut second) =
                 two_after(cluster, &format!("{JOBS}; INSERT INTO jobs VALUES (1); {spend}")).await;
-            assert_eq!(
-                [first.say("BEGIN; SELECT spend(60)").await, second.say("SELECT spend(60)").await],
-                ["", ""]
-            );
+            assert_eq!([first.say(&format!("BEGIN; {SPEND}")).await, second.say(SPEND).await], ["", ""]);
             assert_eq!(first.say("COMMIT; SELECT count(*) FROM jobs").await, "0", "{search}");
         });
     }
@@ -463,5 +464,72 @@ fn a_deferred_key_that_is_checked_early_locks_its_parent() {
         }
         let told = behind(cluster, (&mut second, "DELETE FROM jobs"), (&mut first, "COMMIT")).await;
         assert_eq!(told, ["23503", ""], "the parent was not locked");
+    });
+}
+
+#[test]
+fn the_next_holder_sees_the_work_of_one_that_has_been_forgotten() {
+    on_three_nodes(async |cluster| {
+        let (mut first, mut second) =
+            two_after(cluster, &format!("{JOBS}; INSERT INTO jobs SELECT generate_series(1, 300)")).await;
+        second.say("BEGIN; TABLE balance").await;
+        for sql in [LOCK, "INSERT INTO noise SELECT id FROM jobs FOR UPDATE", "COMMIT"] {
+            first.say(sql).await;
+        }
+        second.say("SELECT FROM balance FOR UPDATE").await;
+        assert_eq!(second.say("SELECT count(*) FROM noise").await, "300");
+    });
+}
+
+#[test]
+fn a_whole_read_of_two_databases_sees_what_it_has_waited_for() {
+    on_three_nodes(async |cluster| {
+        let (mut holder, mut reader) = two_after(cluster, "").await;
+        holder.say(LOCK).await;
+        let read = "TABLE mill.public.balance; SELECT cents FROM balance FOR UPDATE";
+        assert_eq!(behind(cluster, (&mut reader, read), (&mut holder, SET_TO_500)).await, ["500", ""]);
+    });
+}
+
+#[test]
+fn a_row_that_has_changed_and_changed_back_makes_no_locker_conflict() {
+    on_three_nodes(async |cluster| {
+        let end = cluster.world.now() + 60 * SECOND;
+        let pay = async |number: usize| {
+            let (mut payer, mut cents) = (Client::new(cluster, number).await, 1);
+            while cluster.world.now() < end {
+                let change = format!("SET cents = cents + {cents}");
+                payer.say(&format!("UPDATE balance {change}; UPDATE mill.public.balance {change}")).await;
+                cluster.sleep(cluster.dice.up_to(SECOND / 20)).await;
+                cents = -cents;
+            }
+        };
+        let lock = async {
+            let mut locker = Client::new(cluster, 0).await;
+            locker.say("CREATE TABLE mill.public.other AS SELECT 1 AS n").await;
+            while cluster.world.now() < end {
+                locker.say(LOCK).await;
+                assert_eq!(locker.say("SELECT n FROM mill.public.other FOR UPDATE").await, "1");
+                locker.say("COMMIT").await;
+                cluster.sleep(cluster.dice.up_to(SECOND / 5)).await;
+            }
+        };
+        join!(futures::future::join_all((0..6).map(pay)), lock);
+    });
+}
+
+#[test]
+fn an_idle_cursor_lasts_as_long_as_its_transaction() {
+    on_three_nodes(async |cluster| {
+        let (mut reader, mut writer) =
+            two_after(cluster, &format!("{JOBS}; INSERT INTO jobs SELECT generate_series(1, 400)")).await;
+        reader.say("SET idle_in_transaction_session_timeout = 0").await;
+        assert_eq!(
+            reader.say("BEGIN; DECLARE c CURSOR FOR SELECT 'x', repeat('y', 9000) FROM jobs; FETCH c").await,
+            "x"
+        );
+        writer.say("DELETE FROM jobs").await;
+        cluster.sleep(660 * SECOND).await;
+        assert_eq!(reader.say("FETCH ALL c").await, "x".repeat(399));
     });
 }

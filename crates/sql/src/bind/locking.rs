@@ -9,12 +9,13 @@ use super::{
     Binder, Field, Typed,
     clauses::{Clauses, RowLock, Strength},
     join, joins,
+    partitions::PARTITION_ID,
     query::Query,
     scope::Place,
     volatile::FENCE,
 };
 use crate::{
-    catalog::Id,
+    catalog::{Id, Table},
     define::tree::Upkeep,
     locks::{IfLocked, Mode, Wanted},
     sqlite::{layout, names},
@@ -27,6 +28,8 @@ const MOST_COLUMNS: usize = 120;
 pub struct Locked {
     pub table: Id,
     pub key: Vec<Typed>,
+    /// If the key does not name its lock: the table that does, and the row's key there.
+    in_partition: Vec<Typed>,
     /// It follows the key, and is usually NULL.
     contents: Typed,
     strength: Strength,
@@ -35,8 +38,12 @@ pub struct Locked {
 
 impl Locked {
     fn call(&self, function: &str, contents: Option<&Typed>) -> String {
-        let key = join(self.key.iter().chain(contents).map(|value| &value.sql), ", ");
-        format!("{function}({}, {}, {}, {key})", self.table, self.strength as u8, self.if_locked as u8)
+        let (table, key) = match self.in_partition.split_first() {
+            Some((table, key)) => (table.sql.clone(), key),
+            None => (self.table.to_string(), &self.key[..]),
+        };
+        let key = join(key.iter().chain(contents).map(|value| &value.sql), ", ");
+        format!("{function}({table}, {}, {}, {key})", self.strength as u8, self.if_locked as u8)
     }
 
     pub fn skip(&self) -> Option<String> {
@@ -46,13 +53,17 @@ impl Locked {
 
 /// Adds their keys to a query's outputs, before that is read through another.
 pub fn show_keys(locked: &[Locked], outputs: &mut Vec<Field>) {
-    let values = locked.iter().flat_map(|it| it.key.iter().chain([&it.contents]));
+    let values = locked.iter().flat_map(|it| it.key.iter().chain(&it.in_partition).chain([&it.contents]));
     outputs.extend(values.map(|value| Field::new("", value.clone())));
 }
 
 /// Takes them away again, as that other sees them.
 pub fn hide_keys(locked: &mut [Locked], outputs: &mut Vec<Field>) {
-    for value in locked.iter_mut().flat_map(|it| it.key.iter_mut().chain([&mut it.contents])).rev() {
+    for value in locked
+        .iter_mut()
+        .flat_map(|it| it.key.iter_mut().chain(&mut it.in_partition).chain([&mut it.contents]))
+        .rev()
+    {
         *value = outputs.pop().expect("it has been shown").value;
     }
 }
@@ -76,13 +87,44 @@ impl Binder<'_> {
             join(table.live_columns().take(MOST_COLUMNS).map(|(at, _)| place.value(table, at).sql), ", ");
         let contents =
             Typed::new(format!("CASE WHEN {0}() THEN {0}({columns}) END", names::CONTENTS), Type::Int8);
+        let is_keyless_union =
+            table.is_partitioned() && table.primary_key().is_none() && entry.contains(PARTITION_ID);
         self.joins.locked.push(Locked {
             table: self.catalog.locked_as(table),
             key,
+            in_partition: if is_keyless_union {
+                self.names_in_partitions(table, place, joins::alias(entry))
+            } else {
+                Vec::new()
+            },
             contents,
             strength,
             if_locked,
         });
+    }
+
+    /// See [`Locked::in_partition`]. Each partition may have a primary key of its own, and the NULLs that pad one do not count.
+    fn names_in_partitions(&self, table: &Table, place: Place, alias: &str) -> Vec<Typed> {
+        let name = |partition: &Table| {
+            let key = layout::locator(partition).into_iter().map(|at| place.value(table, at).sql);
+            (
+                partition.id,
+                Vec::from_iter([self.catalog.locked_as(partition).to_string()].into_iter().chain(key)),
+            )
+        };
+        let keyed = Vec::from_iter(
+            self.catalog.downwards(table).into_iter().filter(|it| it.primary_key().is_some()).map(name),
+        );
+        let keyless = [format!("{alias}.{PARTITION_ID}"), place.value(table, table.columns.len()).sql];
+        let part = |at: usize| {
+            let of = |name: &[String]| name.get(at).cloned().unwrap_or("NULL".into());
+            let sql = match join(keyed.iter().map(|(id, name)| format!("WHEN {id} THEN {}", of(name))), " ") {
+                arms if arms.is_empty() => of(&keyless),
+                arms => format!("CASE {} {arms} ELSE {} END", keyless[0], of(&keyless)),
+            };
+            Typed::new(sql, Type::Int8)
+        };
+        (0..keyed.iter().map(|it| it.1.len()).fold(keyless.len(), usize::max)).map(part).collect()
     }
 
     /// The clauses of the query at hand that apply to the entry of this name.
@@ -131,6 +173,12 @@ impl Binder<'_> {
         let outer = self.keeping_keys(query, |binder, query| Ok(binder.wrap(query)))?;
         for entry in &outer.locked {
             self.table_locks.push(Wanted::on_table(entry.table, Mode::RowShare, IfLocked::Wait));
+            if !entry.in_partition.is_empty() {
+                let partitions = self.catalog.downwards(self.catalog.table(entry.table));
+                self.table_locks.extend(
+                    partitions.iter().map(|it| Wanted::on_table(it.id, Mode::RowShare, IfLocked::Wait)),
+                );
+            }
             self.probes_locks |= entry.if_locked != IfLocked::Wait;
         }
         let calls = join(outer.locked.iter().map(|it| it.call(names::LOCK, Some(&it.contents))), " AND ");
@@ -144,7 +192,11 @@ impl Binder<'_> {
         while let Some(id) = relations.pop() {
             account::charge(self.table_locks.len());
             if self.table_locks.iter().all(|earlier| earlier.table != id) {
-                self.table_locks.push(Wanted::on_table(id, mode, if_locked));
+                let sharing = if mode <= Mode::RowShare { Mode::AccessShare } else { Mode::Share };
+                self.table_locks.extend([
+                    Wanted::on_table(id, mode, if_locked),
+                    Wanted::on_definition(id, sharing, if_locked),
+                ]);
                 let view = self.catalog.views.iter().filter(|view| view.id == id);
                 relations.extend(self.catalog.partitions(id).map(|partition| partition.id));
                 relations.extend(view.flat_map(|view| &view.uses).map(|part| part.relation));

@@ -225,6 +225,7 @@ impl Definer<'_> {
             self.check_nothing_pending(child.id, "TRUNCATE")?;
             tables.push(child.id);
         }
+        tables.iter().for_each(|&id| self.runner.connection.context().locks.note_replacement(id));
         let fire = |moment| {
             tables.iter().try_for_each(|&id| {
                 crate::run::fire_truncation(self.runner.connection, self.catalog.table(id), moment)

@@ -120,6 +120,7 @@ pub fn carry_out(
         |report: &SqlError| if report.state.0.starts_with(b"01") { Level::Warning } else { Level::Notice };
     answer.notices =
         definer.notice.take().map(|report| Notice { level: level(&report), report }).into_iter().collect();
+    connection.context().locks.note_definition(&before.catalog, &definer.catalog);
     estimates::revise(connection, &before.catalog, &definer.catalog)?;
     let encoded = definer.catalog.encode();
     if encoded.len() > MAX_CATALOG_BYTES {

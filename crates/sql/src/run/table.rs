@@ -110,6 +110,9 @@ impl<'a> Changer<'a> {
         let locks = &mut self.runner.connection.context().locks;
         if !locks.note_changes(table.locked_as) {
             return false;
+        } else if table.router.is_some() && table.locator[0] == table.width {
+            // Without a primary key, only its partition can name it.
+            return true;
         }
         let keeps_keys = new.is_some_and(|new| table.referable.iter().all(|&at| row[at] == new[at]));
         let rest = 0..if locks.locking.listing == crate::locks::Listing::Contents { table.width } else { 0 };

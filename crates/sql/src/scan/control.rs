@@ -353,3 +353,25 @@ pub fn operand(cursor: &mut Cursor) -> Option<Operand> {
     cursor.eat_any(&[":: text", ":: varchar", ":: bool", ":: boolean"]);
     Some(operand)
 }
+
+/// Whether a query has a COMMIT or a ROLLBACK, or cannot be read in a moment.
+pub fn may_end_block(text: &str) -> bool {
+    const MOST_BYTES: usize = 64 << 10;
+    let (mut lexer, mut tokens) = (syntax::lexer::Lexer::new(text), Vec::new());
+    while text.len() <= MOST_BYTES
+        && let Ok(has_more) = lexer.next_statement(&mut tokens)
+    {
+        let is = |at: usize, word| {
+            tokens.get(at).is_some_and(|it| text[it.start..it.end].eq_ignore_ascii_case(word))
+        };
+        if !has_more {
+            return false;
+        } else if ["commit", "end", "rollback", "abort"].iter().any(|word| is(0, word))
+            && !is(1, "to")
+            && !is(2, "to")
+        {
+            break;
+        }
+    }
+    true
+}

@@ -27,7 +27,7 @@ mod template;
 
 use std::{collections::BTreeSet, sync::Arc};
 
-pub use control::{Call, Control, Modes, Operand, SessionFunction, no_two_phase_commit};
+pub use control::{Call, Control, Modes, Operand, SessionFunction, may_end_block, no_two_phase_commit};
 pub use copy::{Copy, CopyFormat, CopyOptions, Direction, Export};
 pub use cursor::split_names;
 pub use declare::{Declaration, Motion};

@@ -16,7 +16,7 @@ fn a_first_run_of_the_last_release_keeps_to_its_jobs() {
         attempt(&engine, image, &statements(sql, 0).unwrap(), &options(true)).unwrap().result.unwrap()
     };
     let set_up = format!(
-        "CREATE TABLE jobs (id int PRIMARY KEY); CREATE TABLE polls (n int); CREATE FUNCTION claim() RETURNS int
+        "CREATE DATABASE shop; CREATE TABLE jobs (id int PRIMARY KEY); CREATE TABLE polls (n int); CREATE FUNCTION claim() RETURNS int
         LANGUAGE plpgsql AS $$ BEGIN INSERT INTO polls VALUES (1); RETURN ({NEXT}); END $$"
     );
     let empty = after(&Image::empty(), &set_up);

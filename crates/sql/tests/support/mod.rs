@@ -60,9 +60,13 @@ impl Database {
         self.moment += 1;
         let run = match statements(text, self.moment) {
             Ok(all) => attempt(&self.engine, &self.image, &all, &options(true)).expect("nothing stops it"),
-            Err(error) => {
-                Run { answers: Vec::new(), result: Err(error), drawn: Vec::new(), unanswered: None }
-            }
+            Err(error) => Run {
+                answers: Vec::new(),
+                result: Err(error),
+                drawn: Vec::new(),
+                unanswered: None,
+                footprint: Default::default(),
+            },
         };
         if let Ok(image) = &run.result {
             self.image = image.clone();

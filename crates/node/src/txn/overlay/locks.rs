@@ -119,6 +119,9 @@ impl Overlays {
             drop(shard.lock(&self.host, Wait::new(Waiter::Alone)).await);
         }
         let tip = shard.tip(self.host.now())?;
+        if !relied_on.is_empty() {
+            *holder.holds_since.lock() = tip.version;
+        }
         let newer = match tip.version == pin.base.version || !has_waited && relied_on.is_empty() {
             true => None,
             false if relied_on.iter().any(|target| matches!(target, Target::Table(_))) => Some(tip),
@@ -137,6 +140,13 @@ impl Overlays {
         };
         attempt.0 = None;
         Ok(newer.map_or(Taken::All, Taken::Outdated))
+    }
+
+    /// Has a joint snapshot taken again, once the next is sure to hold the tip.
+    pub(super) async fn outdate(&self, shard: &Shard) -> Result<Refusal, Refusal> {
+        let in_effect = self.joint_snapshots.await_effect(shard, shard.tip(self.host.now())?);
+        self.health.within_deadline(in_effect).await??;
+        Ok(Refusal::Outdated)
     }
 
     /// Whether the part's own statements, without its earlier steps, may answer otherwise on one image than on the other,

@@ -1,0 +1,41 @@
+//! The locks that a definition wants, found from what it has done to the catalog.
+
+use super::{DEFINITIONS, IfLocked, Mode, Notes, Wanted};
+use crate::catalog::{Catalog, Id, Relation, Table};
+
+fn differ<T: serde::Serialize>(old: &T, new: &T) -> bool {
+    postcard::to_stdvec(old) != postcard::to_stdvec(new)
+}
+
+/// Such a change goes with the two weakest modes of LOCK TABLE, as in PostgreSQL.
+fn only_attaches(old: &Table, new: &Table) -> bool {
+    let attached = |table: &Table| table.indexes.len() + table.triggers.len() + table.foreign_keys.len();
+    attached(new) > attached(old) && !differ(&old.columns, &new.columns)
+}
+
+impl Notes {
+    pub fn note_definition(&mut self, before: &Catalog, after: &Catalog) {
+        if !self.note_changes(DEFINITIONS) {
+            return;
+        }
+        for (at, old) in before.tables.iter().enumerate() {
+            match after.tables.get(at).into_iter().chain(&after.tables).find(|new| new.id == old.id) {
+                Some(new) if !differ(old, new) => {}
+                Some(new) if only_attaches(old, new) => {
+                    self.want(Wanted::on_definition(old.id, Mode::RowExclusive, IfLocked::Wait))
+                }
+                _ => self.note_replacement(old.id),
+            }
+        }
+        for old in &before.views {
+            if !matches!(after.find_id(old.id), Some(Relation::View(new)) if !differ(old, new)) {
+                self.note_replacement(old.id);
+            }
+        }
+    }
+
+    /// For what takes ACCESS EXCLUSIVE in PostgreSQL.
+    pub fn note_replacement(&mut self, relation: Id) {
+        self.want(Wanted::on_definition(relation, Mode::KeyChange, IfLocked::Wait));
+    }
+}
