@@ -191,10 +191,8 @@ Entries keep the words of their day. The code has since taken the ones that data
 
 | Area | Entry | Status |
 |---|---|---|
-| committing | [A lock can be granted on a snapshot from before its last holder](bug-a-lock-is-granted-on-an-old-snapshot.md) | open |
 | committing | [Four coincidences let one lost object halve a payment](bug-a-lost-object-still-halved-a-payment.md) | open |
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
-| committing | [Stricter locks refuse four kinds of transaction](bug-stricter-locks-refuse-four-transactions.md) | open |
 | ownership | [A damaged batch or segment of a dead node kept all its databases out](bug-a-damaged-batch-stopped-every-database.md) | open |
 | ownership | [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md) | open |
 | failover | [Healthy nodes are replaced, and storms only count it](bug-healthy-nodes-are-replaced.md) | open |
@@ -210,11 +208,8 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
 | sql | [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md) | open |
 | sql | [A row trigger limits the size of a lone COPY](bug-a-row-trigger-limits-a-lone-copy.md) | open |
-| sql | [Without a primary key, locks through a partition and its parent do not meet](bug-locks-through-a-partition-miss-its-parents.md) | open |
 | sql | [Small differences that give no error](bug-small-differences-that-give-no-error.md) | open |
-| sql | [Two locks are accepted and exclude nobody](bug-two-locks-exclude-nobody.md) | open |
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
-| sessions | [RETURNING locks nothing before an advisory lock in a first query](bug-returning-in-a-first-query-locks-nothing.md) | open |
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
 | security | [The audit log lost lines if a node died, or nobody read it](bug-the-audit-log-lost-lines.md) | open |
@@ -227,6 +222,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A voter that had lost the bucket stalled bystanders twice](bug-a-cut-off-voter-was-waited-for-twice.md) | fixed |
 | committing | [Clients that waited for a damaged decision heard only "run it again"](bug-a-damaged-decision-is-not-named.md) | fixed |
 | committing | [A job that failed could never be recorded](bug-a-failed-job-could-not-be-recorded.md) | fixed |
+| committing | [A lock can be granted on a snapshot from before its last holder](bug-a-lock-is-granted-on-an-old-snapshot.md) | fixed |
 | committing | [A live transaction lost its locks after ten minutes](bug-a-lock-lapsed-after-ten-minutes.md) | fixed |
 | committing | [Losing one of a log's last batches, or a term's last decision, halved a payment with no error](bug-a-lost-last-object-halved-a-payment.md) | fixed |
 | committing | [A move to a newer snapshot handed out a job without its lock](bug-a-move-handed-out-a-job-without-its-lock.md) | fixed |
@@ -237,6 +233,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A sealer acted on the only copy of a decision](bug-a-sealer-acted-on-one-copy.md) | fixed |
 | committing | [A stall of 0.7 s refused payments that were sent whole](bug-a-short-stall-refused-payments.md) | fixed |
 | committing | [When a paused node came back, its busiest database's backlog stalled bystanders for over a second](bug-a-stand-in-coordinated-a-busy-database.md) | fixed |
+| committing | [An upgrade failed the open transactions of workers](bug-an-upgrade-failed-open-workers.md) | fixed |
 | committing | [An answer matched no group, and its node panicked](bug-answer-matched-no-group.md) | fixed |
 | committing | [clock_timestamp() conflicted with itself](bug-clock-timestamp-conflicted-with-itself.md) | fixed |
 | committing | [First locks jammed the busiest databases](bug-first-locks-jammed-the-busiest-databases.md) | fixed |
@@ -245,6 +242,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [Slow payments locked each other out](bug-slow-payments-locked-each-other-out.md) | fixed |
 | committing | [Under overload, a slow payment was refused long after it was sent](bug-slow-payments-were-refused-late.md) | fixed |
 | committing | [Some commits changed rows that others had locked](bug-some-commits-passed-row-locks.md) | fixed |
+| committing | [Stricter locks refused four kinds of transaction](bug-stricter-locks-refuse-four-transactions.md) | fixed |
 | committing | [A transaction with the last serial never expired](bug-the-last-serial-never-expired.md) | fixed |
 | ownership | [A drain paused databases for over 2 s](bug-a-drain-paused-databases-for-too-long.md) | fixed |
 | ownership | [A gateway waits for a database's last owner](bug-a-gateway-waits-for-the-last-owner.md) | fixed |
@@ -402,6 +400,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A prepared statement failed in every database whose types differed from its first](bug-guessed-types-in-another-database.md) | fixed |
 | sql | [A table called `values` or `local` takes no INSERT](bug-keywords-are-misread-as-names-of-tables.md) | fixed |
 | sql | [`lag` failed on a row that it never reached](bug-lag-worked-out-a-row-that-it-never-reached.md) | fixed |
+| sql | [Without a primary key, locks through a partition and its parent do not meet](bug-locks-through-a-partition-miss-its-parents.md) | fixed |
 | sql | [A logarithm panicked after its statement was stopped](bug-logarithm-after-a-stop.md) | fixed |
 | sql | [A transaction that read a sequence and drew from it got 40001 at every try](bug-lone-transaction-conflicts-with-its-sequence.md) | fixed |
 | sql | [A thousand ORs overflowed the stack](bug-long-expressions-overflow-the-stack.md) | fixed |
@@ -424,6 +423,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [Names of the system's hid a user's own, and the other way round](bug-the-systems-names-hid-a-users.md) | fixed |
 | sql | [Three slips in the fixes for constants, `lag` and joined names](bug-three-slips-in-the-fixes-for-answers.md) | fixed |
 | sql | [Triggers and functions ran too often, too seldom, or as the wrong user](bug-triggers-and-calls-ran-in-the-wrong-context.md) | fixed |
+| sql | [Two locks were accepted and excluded nobody](bug-two-locks-exclude-nobody.md) | fixed |
 | sql | [Valid names were refused, or said not to exist](bug-valid-names-were-not-found.md) | fixed |
 | sql | [Some writes that PostgreSQL refuses were taken](bug-writes-that-postgres-refuses-were-taken.md) | fixed |
 | sessions | [A cursor gave rows that a later write had changed](bug-a-cursor-missed-a-later-write.md) | fixed |
@@ -468,6 +468,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A refused COMMIT left its block open without its writes](bug-refused-commit-keeps-its-block.md) | fixed |
 | sessions | [A transaction that ran again could go unanswered for a minute](bug-reruns-had-no-deadline.md) | fixed |
 | sessions | [Reruns on a busy database wait over 10 s for an answer](bug-reruns-queue-for-ten-seconds.md) | fixed |
+| sessions | [RETURNING locks nothing before an advisory lock in a first query](bug-returning-in-a-first-query-locks-nothing.md) | fixed |
 | sessions | [ROLLBACK TO dropped writes from before its savepoint](bug-rollback-to-dropped-earlier-writes.md) | fixed |
 | sessions | [The end of a session dropped a lasting schema](bug-session-drops-another-schema.md) | fixed |
 | sessions | [SKIP LOCKED gave two workers the same job](bug-skip-locked-gave-two-workers-one-job.md) | fixed |
