@@ -193,6 +193,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 |---|---|---|
 | committing | [Four coincidences let one lost object halve a payment](bug-a-lost-object-still-halved-a-payment.md) | open |
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
+| committing | [A whole payment across databases starves behind lockers](bug-a-whole-payment-starves-behind-lockers.md) | open |
 | ownership | [A damaged batch or segment of a dead node kept all its databases out](bug-a-damaged-batch-stopped-every-database.md) | open |
 | ownership | [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md) | open |
 | failover | [Healthy nodes are replaced, and storms only count it](bug-healthy-nodes-are-replaced.md) | open |
@@ -228,6 +229,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A move to a newer snapshot handed out a job without its lock](bug-a-move-handed-out-a-job-without-its-lock.md) | fixed |
 | committing | [A payment backed off just as a stall of the bucket ended](bug-a-payment-backed-off-after-a-stall.md) | fixed |
 | committing | [A log's recovery kept a commit without saying that its decision was stored](bug-a-recovered-log-did-not-speak-of-its-decisions.md) | fixed |
+| committing | [COMMIT dropped a function's claim, or gave it too few rows](bug-a-replay-dropped-a-claim.md) | fixed |
 | committing | [A replay skipped rows that nobody had locked](bug-a-replay-skipped-free-rows.md) | fixed |
 | committing | [A sealed term stopped large payments for good](bug-a-sealed-term-stops-payments.md) | fixed |
 | committing | [A sealer acted on the only copy of a decision](bug-a-sealer-acted-on-one-copy.md) | fixed |
@@ -576,6 +578,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | testing | [One storm crosses packs, copies, cancels, closing, damage and a short retention](a-storm-of-everything-that-deletes.md) | done |
 | testing | [Bugs found by the fault tests](bugs-found.md) | done |
 | testing | [Other instances of the losses and wrong answers that were fixed](check-other-instances-of-the-losses-and-wrong-answers.md) | done |
+| testing | [The audit accepts a deadlock only with its cycle](deadlocks-in-the-audit.md) | done |
 | testing | [What failed once packs, the feed and the cure for waves were together](four-tests-after-the-feed-and-the-waves.md) | done |
 | testing | [An independent check](independent-check.md) | done |
 | testing | [Reading the differences in PostgreSQL's regression scripts](reading-the-regression-scripts.md) | done |

@@ -20,7 +20,8 @@ Each query that looks at locks is named by its text and by how often that has ru
 - So does a query that ran with the same arguments, if only another's change can have brought a row in. That row counts as still locked by its writer. The transaction must not have updated the tables that it searches before it first looked for a free row. If it searches several, the statement must have taken a row, and the transaction must have written none but the locked one.
 - In a function that mentions such locks, a `FOR` loop's rows are remarked too. At a row that is new, it is refused advisory locks and the rows of the loop's tables, on the same terms.
 - Any other query skips only rows that are locked now, or were busy the first time.
-- If a replay has passed over a free row and changes something, each query that did so must have found rows of its own, and all of the first run's rows must have been found. Otherwise it is a conflict.
+- If a replay has passed over a free row and either run changes something, each query that did so must have found rows of its own, and all of the first run's rows must have been found. Otherwise it is a conflict.
+- At COMMIT all this is only the fallback. A run that [takes every free row](bug-a-replay-dropped-a-claim.md) stands instead, if it gives the same answers.
 - A replay before COMMIT [may take no new row](bug-a-move-handed-out-a-job-without-its-lock.md).
 
 **Formats.** Remarks use the messages that there were. The one for a busy lock is a new variant in format 13, and [a name until then](bug-an-upgrade-failed-open-workers.md).

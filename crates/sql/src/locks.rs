@@ -159,6 +159,8 @@ pub struct Locking {
     pub is_taken: Option<IsTaken>,
     /// Those that an earlier run has waited for in vain. Stored code gets their errors, and may catch them.
     pub refused: Vec<Wanted>,
+    /// A replay need not keep to the rows of its first run.
+    pub takes_free_rows: bool,
 }
 
 /// What a statement that has run a block with handlers says of its locks.

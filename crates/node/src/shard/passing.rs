@@ -45,7 +45,8 @@ pub fn locking(shard: &Shard, part: &Part, goal: Goal, passing: Option<&Passing>
                     && unsettled.as_ref().is_some_and(|it| locks.is_unsettled(wanted.target, it))
         }) as IsTaken
     });
-    Locking { listing, is_taken, refused: passing.map(|it| it.refused.clone()).unwrap_or_default() }
+    let refused = passing.map(|it| it.refused.clone()).unwrap_or_default();
+    Locking { listing, is_taken, refused, takes_free_rows: false }
 }
 
 /// Whether work that has been done already may have touched what another transaction has locked by now.

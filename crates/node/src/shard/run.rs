@@ -606,9 +606,42 @@ async fn overrun(host: &Host, progress: &Progress) {
 /// [`Engine::run`], or what stands for it.
 type Run<'a> = &'a dyn Fn(&Image, &[&Statement], &RunOptions) -> Result<sql::Run, Stop>;
 
+/// COMMIT gives SKIP LOCKED every free row, as a serial order would. Only if its client was told otherwise does it keep to
+/// the rows of the first run.
+fn perform(
+    run: Run,
+    round: sql::feed::Round,
+    image: &Image,
+    overlay: Option<&Image>,
+    part: &Part,
+    options: RunOptions,
+) -> Result<Ran, Halt> {
+    let attempt = |takes_free_rows| {
+        let locking = sql::locks::Locking { takes_free_rows, ..options.locking.clone() };
+        perform_once(
+            run,
+            round,
+            image,
+            overlay.filter(|_| !takes_free_rows),
+            part,
+            RunOptions { locking, cancel: options.cancel.clone(), ..options },
+        )
+    };
+    let kept = attempt(false);
+    let may_differ = match &kept {
+        Ok(ran) => ran.footprint.has_missed_rows,
+        Err(Halt::Conflict) => part.earlier.iter().any(|step| step.statement.has_claimed()),
+        Err(Halt::Stopped(_)) => false,
+    };
+    match (options.last && may_differ).then(|| attempt(true)) {
+        None | Some(Err(Halt::Conflict)) => kept,
+        Some(free) => free,
+    }
+}
+
 /// Replays the part's earlier steps, those that were undone too, and then runs its statements. Given the
 /// `overlay` that those steps made of this image, it goes on from there instead.
-fn perform(
+fn perform_once(
     run: Run,
     round: sql::feed::Round,
     image: &Image,

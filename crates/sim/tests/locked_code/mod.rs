@@ -533,3 +533,54 @@ fn an_idle_cursor_lasts_as_long_as_its_transaction() {
         assert_eq!(reader.say("FETCH ALL c").await, "x".repeat(399));
     });
 }
+
+#[test]
+fn a_claim_that_its_client_has_not_seen_follows_the_data_at_commit() {
+    let take = |rest: &str| {
+        format!("DELETE FROM jobs WHERE id IN (SELECT id FROM jobs {rest} FOR UPDATE SKIP LOCKED)")
+    };
+    for (body, left) in [
+        (take("WHERE id = (SELECT max(n) FROM noise)"), "13"),
+        (take("ORDER BY id LIMIT (SELECT max(n) FROM noise)"), "3"),
+        (format!("job := max(n) FROM noise; {}", take("ORDER BY id LIMIT job")), "3"),
+        ("DELETE FROM jobs WHERE id IN (SELECT (SELECT id FROM jobs WHERE id = n FOR UPDATE SKIP LOCKED) FROM noise)".into(), "3"),
+        ("job := max(n) FROM noise; IF pg_try_advisory_xact_lock(job) THEN DELETE FROM jobs WHERE id = job; END IF".into(), "13"),
+    ] {
+        on_three_nodes(async |cluster| {
+            let book = function("book(job int)", "void", &body);
+            let set_up = format!("{JOBS}; INSERT INTO jobs VALUES (1), (2), (3); INSERT INTO noise VALUES (1); {book}");
+            let (mut first, mut second) = two_after(cluster, &set_up).await;
+            assert_eq!([first.say("BEGIN; SELECT book(0)").await, second.say("INSERT INTO noise VALUES (2)").await], ["", ""]);
+            assert_eq!(first.say("COMMIT; TABLE jobs ORDER BY 1").await, left, "{body}");
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the payment has not had its turn")]
+fn known_bug_a_whole_payment_across_databases_starves_behind_lockers() {
+    on_three_nodes(async |cluster| {
+        let rows = Vec::from_iter((0..8).map(|id| (["shop", "mill"][id % 2], id)));
+        let create = |name| format!("CREATE TABLE {name}.public.t AS SELECT generate_series(0, 7) id, 0 n");
+        let (mut payer, _) = two_after(cluster, &["shop", "mill"].map(create).join("; ")).await;
+        let update =
+            |(name, id): &(&str, usize)| format!("UPDATE {name}.public.t SET n = n + 1 WHERE id = {id};");
+        let keep_locking = async |row @ &(name, id): &(&str, usize)| {
+            let mut locker = Client::new(cluster, id).await;
+            loop {
+                locker.say(&format!("BEGIN; SELECT FROM {name}.public.t WHERE id = {id} FOR UPDATE")).await;
+                cluster.sleep(cluster.dice.up_to(SECOND)).await;
+                locker.say(&format!("{} COMMIT", update(row))).await;
+            }
+        };
+        let pay = async {
+            cluster.sleep(2 * SECOND).await;
+            cluster.world.timeout(25 * SECOND, payer.say(&String::from_iter(rows.iter().map(update)))).await
+        };
+        tokio::select! {
+            biased;
+            told = pay => assert_eq!(told.as_deref(), Some(""), "the payment has not had its turn"),
+            _ = futures::future::join_all(rows.iter().chain(&rows).map(keep_locking)) => {}
+        }
+    });
+}

@@ -27,6 +27,8 @@ pub struct Footprint {
     /// The locks that each deferred foreign key takes when it is checked.
     deferred: Option<Arc<Vec<(Id, Wanted)>>>,
     pub(super) is_of_steps: bool,
+    /// The replay of a write has passed over a free row.
+    pub has_missed_rows: bool,
 }
 
 pub(super) fn include(tables: &mut Vec<Id>, table: Id) {

@@ -36,6 +36,7 @@ pub(crate) struct Notes {
 #[derive(Default)]
 struct OfStatement {
     is_step: bool,
+    may_write: bool,
     replay: Option<Replay>,
     /// Whether it reads back what it changes.
     returns_rows: bool,
@@ -86,6 +87,7 @@ impl Notes {
     pub fn begin_statement(&mut self, statement: &Statement, plan: &Plan, changes: u64) {
         self.own = OfStatement {
             is_step: statement.is_step(),
+            may_write: statement.may_write(),
             replay: statement.rows_taken().map(Replay::new),
             returns_rows: plan.columns.is_some(),
             changes_before: changes,
@@ -103,15 +105,15 @@ impl Notes {
     /// Gives the error that takes the place of the statement's own outcome, if there is one.
     pub fn end_statement(&mut self, changes: u64) -> Result<()> {
         self.end_query(Query::default())?;
-        if self.hands_out_unlocked_row() {
+        let has_changed = changes != self.own.changes_before;
+        if self.hands_out_unlocked_row() || self.own.replay.as_ref().is_some_and(|it| !it.stands(has_changed))
+        {
             fail!(RETRY, "the rows that SKIP LOCKED would take have changed");
-        } else if changes == self.own.changes_before {
-            if self.own.has_probed {
-                self.remark(Wanted::remark_on_query(EVERY_QUERY));
-            }
-        } else if self.own.replay.as_ref().is_some_and(|replay| !replay.may_change()) {
-            fail!(RETRY, "the rows that SKIP LOCKED would take have changed");
+        } else if (self.own.has_probed || !self.own.names.is_empty()) && !has_changed {
+            self.remark(Wanted::remark_on_query(EVERY_QUERY));
         }
+        self.footprint.has_missed_rows |=
+            self.own.may_write && self.own.replay.as_ref().is_some_and(|it| it.has_passed_free_row);
         Ok(())
     }
 
@@ -143,6 +145,13 @@ impl Notes {
     /// Returns the query that it runs inside.
     pub fn begin_query(&mut self, depth: usize) -> Query {
         mem::replace(&mut self.own.query, Query { depth, ..Query::default() })
+    }
+
+    /// The query has given or changed so many rows. If it has more to serve than the first time, it needs more free ones.
+    pub fn note_count(&mut self, count: u64) {
+        if let Some(name) = self.own.query.name.filter(|_| self.own.query.searches && self.own.is_step) {
+            self.own.query.has_retaken &= self.come_to(replay::name(&(name, count)));
+        }
     }
 
     pub fn end_query(&mut self, outer: Query) -> Result<()> {
@@ -248,7 +257,7 @@ impl Notes {
                 wanted.remarks_on_busy().into_iter().for_each(|it| self.remark(it));
                 true
             }
-            _ => self.passes_free_row(name, wanted.table),
+            _ => !self.locking.takes_free_rows && self.passes_free_row(name, wanted.table),
         }
     }
 
@@ -280,8 +289,8 @@ impl Notes {
         self.own.query.searches = !plan.searched.is_empty();
         if (plan.probes_locks || plan.tries_advisory_lock) && self.own.query.searches && self.own.is_step {
             self.footprint.has_probed = true;
-            let name = *self.own.query.name.insert(self.own.names.next(text));
-            let is_repeated = self.come_to(replay::name(&(name, arguments)));
+            let name = *self.own.query.name.insert(replay::name(&(self.own.names.next(text), arguments)));
+            let is_repeated = self.come_to(replay::name(&name));
             self.own.query.repeats = is_repeated.then(|| plan.searched.clone());
         }
         plan.table_locks.iter().for_each(|&lock| self.want(lock));

@@ -32,6 +32,10 @@ pub(super) fn name(parts: &impl serde::Serialize) -> u32 {
 pub(super) struct Names(BTreeMap<u64, u32>);
 
 impl Names {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn next(&mut self, text: u64) -> u32 {
         name(&(text, *self.0.entry(text).and_modify(|runs| *runs += 1).or_default()))
     }
@@ -132,9 +136,12 @@ impl Replay {
         is_own
     }
 
-    /// Whether the statement may change anything, given the free rows that it has passed over.
-    pub fn may_change(&self) -> bool {
-        !self.has_passed_free_row
-            || !self.has_strayed && self.retaken.len() == self.rows_taken() && !self.came_to(EVERY_QUERY)
+    /// Whether what the statement has done may stand, given the free rows that it has passed over.
+    pub fn stands(&self, has_changed: bool) -> bool {
+        match self.came_to(EVERY_QUERY) {
+            _ if !self.has_passed_free_row => true,
+            true => !has_changed,
+            false => has_changed && !self.has_strayed && self.retaken.len() == self.rows_taken(),
+        }
     }
 }
