@@ -550,6 +550,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | testing | [The long storm missed a time limit on one fresh seed in 16,000](bug-the-long-storm-failed-on-fresh-seeds.md) | fixed |
 | testing | [The scene `backlog` left the honest load too little link to run at all](bug-the-scene-backlog-starved-its-own-load.md) | fixed |
 | testing | [The simulator was kinder than the promises](bug-the-simulator-was-kinder-than-the-promises.md) | fixed |
+| testing | [Two fixes hid two deliberate mistakes](bug-two-fixes-hid-two-mistakes.md) | fixed |
 | testing | [Two tests failed on the fixed build for mistakes of their own](bug-two-tests-misjudged-the-fixes.md) | fixed |
 
 ## Checks and measurements

@@ -179,6 +179,10 @@ pub async fn an_owner_dies_between_its_pin_and_its_entry(cluster: &Cluster) -> S
     join!(cluster.ask(0, "CREATE DATABASE copy TEMPLATE shop"), kill).1?;
     drop(pinned);
     cluster.insist("DROP DATABASE shop").await?;
+    // The round of closed names would find it too, but that comes only once an hour at the usual retention.
+    if !cluster.until(2 * EXPIRY, async || cluster.bucket.keys("/pins/").is_empty()).await {
+        return Err(Halt::Wrong("the takeover left a pin that nobody needs".into()));
+    }
     cluster.must_free_everything().await
 }
 
