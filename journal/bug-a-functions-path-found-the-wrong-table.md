@@ -15,7 +15,7 @@ It is looked up after `SECURITY DEFINER` has changed the user, for the sake of `
 A call of such a function now splits a short string and walks the list of schemas. No other statement does more work.
 
 A function of one query is pasted into its caller's, so what it called in turn ran on the session's path. An independent test of the fix, run by a model, found that. We first had every such function called if it named other code.
-The next independent test found that this refused it in `GROUP BY`, in windows and beside `ORDER BY`, since a call is volatile unless declared otherwise. It is now pasted first, and called only if that met interpreted code without a path of its own.
+The next independent test found that this refused it in `GROUP BY`, in windows and beside `ORDER BY`, since a call is volatile unless declared otherwise. It is now pasted first, and called only if that met interpreted code without a path of its own, or may use a built-in such as `to_regclass`. A third such test found that we had forgotten those.
 
 **Functions that are already stored** have lost the place of `pg_temp`, so we had to choose:
 

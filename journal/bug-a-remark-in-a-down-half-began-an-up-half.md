@@ -8,7 +8,7 @@ Found by an independent test of the operator's tools, run by a model. It came wi
 
 **Cause.** A sentence that begins "Down migration" counted as prose, but one that begins "Up migration" was a marker. And any form could have a second Up half.
 
-**Fix.** Both are prose. In the two forms whose markers have no sign, a second Up is refused if statements follow it.
+**Fix.** Both are prose once a statement has come. At first we made it so at the head of a file too, and an independent test of that, run by a model, had the undoing run after such a heading. In the two forms whose markers have no sign, a second Up is refused if statements follow it.
 
 The same test gave a file the header "-- Up migration: ..." and "-- Down migration: see the other file". Nothing of it ran, and it was recorded as applied. Such markers may no longer leave out every statement.
 

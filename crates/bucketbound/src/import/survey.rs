@@ -98,6 +98,12 @@ impl Tenant {
             && let Some(view) = self.filled_views.iter().find(|it| it.schema == schema && it.name == name)
         {
             self.definitions.refreshes.push(format!("REFRESH MATERIALIZED VIEW {}", view.in_cluster()));
+            if values::Zone::named(&self.time_zone).is_err() {
+                self.refusals.push(format!(
+                    "{name} cannot be refreshed in the time zone {}. Give the role of --from one such as Europe/Berlin",
+                    self.time_zone
+                ));
+            }
         }
     }
 

@@ -49,7 +49,7 @@ pub struct Marker {
 
 impl Marker {
     /// From a comment's text, in lower case and without its delimiters.
-    pub fn of(comment: &str) -> Option<Self> {
+    pub fn of(comment: &str, follows_statements: bool) -> Option<Self> {
         let marker = |(tool, half)| Self {
             half,
             tool: Some(tool),
@@ -57,11 +57,11 @@ impl Marker {
             has_title: false,
             is_faint: false,
         };
-        exact(comment).map(marker).or_else(|| lookalike(comment))
+        exact(comment, follows_statements).map(marker).or_else(|| lookalike(comment))
     }
 }
 
-fn exact(comment: &str) -> Option<(Tool, Half)> {
+fn exact(comment: &str, follows_statements: bool) -> Option<(Tool, Half)> {
     let half =
         |word| [("up", Half::Up), ("down", Half::Down)].into_iter().find(|it| it.0 == word).map(|it| it.1);
     let heading = comment.trim_matches(RULES);
@@ -79,7 +79,9 @@ fn exact(comment: &str) -> Option<(Tool, Half)> {
         ["create", "above", "/", "drop", "below"] => (Tool::Tern, Half::Down),
         ["//@undo"] | ["//", "@undo"] => (Tool::MyBatis, Half::Down),
         // A sentence that begins so is more likely prose than a marker.
-        ["up" | "down", "migration" | "migrations", next, ..] if next.starts_with(char::is_alphabetic) => {
+        [word, "migration" | "migrations", next, ..]
+            if next.starts_with(char::is_alphabetic) && (word == "down" || follows_statements) =>
+        {
             return None;
         }
         [word, next, ..] if next.starts_with("migration") => (Tool::NodePgMigrate, half(word)?),

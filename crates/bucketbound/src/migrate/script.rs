@@ -173,7 +173,9 @@ fn is_unfinished(text: &str, was_unfinished: bool) -> Option<bool> {
 }
 
 fn directives(text: &str) -> Result<Vec<Directive>> {
-    let mut found = Vec::<Directive>::new();
+    let (mut found, mut first) = (Vec::<Directive>::new(), Vec::new());
+    let has_one = Lexer::new(text).next_statement(&mut first).unwrap_or(false);
+    let first_statement = if has_one { first[0].start } else { text.len() };
     for (start, _) in text.match_indices(['-', '/', '\\']) {
         let (from, was_unfinished) = found.last().map_or((0, false), |it| (it.place.end, it.interrupts));
         let Some((place, body)) = remark_at(text, start).filter(|(place, _)| place.start >= from) else {
@@ -181,7 +183,7 @@ fn directives(text: &str) -> Result<Vec<Directive>> {
         };
         let (is_command, is_substitution) =
             (text[start..].starts_with('\\'), body.split_whitespace().eq(["+goose", "envsub", "on"]));
-        let marker = Marker::of(&body).filter(|_| !is_command);
+        let marker = Marker::of(&body, first_statement < start).filter(|_| !is_command);
         if marker.is_none() && !is_command && !is_substitution {
             continue;
         }
@@ -342,6 +344,7 @@ mod tests {
     #[test]
     fn halves_may_come_in_any_order_and_have_headings() -> Result<()> {
         for text in [
+            "-- Up Migration script\nSELECT 1; SELECT 2;\n-- Down Migration\nDROP TABLE t",
             "-- +goose Down\nDROP TABLE t;\n-- +goose Up\nSELECT 1; SELECT 2",
             "-- migrate:up\nSELECT 1\n-- migrate:down\nDROP TABLE t\n-- migrate:up\nSELECT 2",
             "-- +goose Up\n-- Up migration\nSELECT 1; SELECT 2;\n-- Rollback\n-- +goose Down\n-- Down migration\nDROP TABLE t",
@@ -371,6 +374,7 @@ mod tests {
                 "-- Up migration: cents\n-- Down migration: see 1.down.sql\nSELECT 1;",
                 "so no statement would run",
             ),
+            ("-- Up migration for it\nSELECT 1;\n-- Rollback migration for it\nDROP TABLE t;", "line 3: "),
             ("SELECT 1;\n-- DOWN\nDROP TABLE t;", "line 2: -- DOWN: it seems to divide"),
             (
                 "-- Up: add\nSELECT 1;\n-- Down: drop it\nDROP TABLE t;",

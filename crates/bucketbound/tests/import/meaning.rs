@@ -119,5 +119,8 @@ async fn a_materialized_view_keeps_the_days_of_the_sources_zone() -> Result<()> 
     both.there(tables).await?;
     both.import("--schemas m1").await.exits(0);
     assert_eq!(both.here("postgres", "TABLE m1.days").await?, both.there("TABLE m1.days").await?);
+    both.there("ALTER ROLE ALL SET TimeZone = 'CET-1CEST,M3.5.0,M10.5.0/3'; ALTER SCHEMA m1 RENAME TO m2")
+        .await?;
+    both.import("--schemas m2 --check").await.exits(1).says("cannot be refreshed in the time zone");
     Ok(())
 }

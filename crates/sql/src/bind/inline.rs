@@ -198,6 +198,37 @@ impl<'a> Binder<'a> {
         function.volatility == 'i' && self.stored.is_some() && self.authority.is_none() && !self.is_outline
     }
 
+    /// Whether it, or what would be pasted into it, may use a built-in that goes by the path as it runs.
+    fn may_ask_for_path(&self, function: &Function) -> bool {
+        const PARTS: [&str; 9] = [
+            "regclass",
+            "regtype",
+            "regproc",
+            "current_schema",
+            "search_path",
+            "_is_visible",
+            "pg_get_",
+            "format_type",
+            "_privilege",
+        ];
+        let (mut bodies, mut met) = (vec![&function.query], Vec::new());
+        while let Some(body) = bodies.pop().map(|it| it.to_lowercase()) {
+            if PARTS.iter().any(|part| body.contains(part)) {
+                return true;
+            }
+            for object in self.catalog.objects().inspect(|_| account::charge(1 + body.len() / 64)) {
+                if let Some(called) = object.as_function().filter(|it| !it.is_interpreted())
+                    && body.contains(&object.name.to_lowercase())
+                    && !met.contains(&object.id)
+                {
+                    met.push(object.id);
+                    bodies.push(&called.query);
+                }
+            }
+        }
+        false
+    }
+
     /// `None` if the function must be interpreted after all, so that its path holds for code that finds its names as it runs.
     pub(super) fn keeping_path<T>(
         &mut self,
@@ -208,7 +239,9 @@ impl<'a> Binder<'a> {
         let pasted = paste(self);
         let needs_path = || match &pasted {
             Ok(_) => self.interpreted_since(earlier).any(|it| !search_path::has_own_path(it)),
-            Err(error) => error.state == SqlState::NOT_SUPPORTED && self.interpreted.len() > earlier,
+            Err(error) => {
+                error.state == SqlState::NOT_SUPPORTED && self.names_code(&function.query, |_| false)
+            }
         };
         if search_path::has_own_path(function) && !self.may_be_indexed(function) && needs_path() {
             self.interpreted.truncate(earlier);
@@ -221,6 +254,7 @@ impl<'a> Binder<'a> {
         (function.is_interpreted() && !(self.may_be_indexed(function) && only_query(function).is_some()))
             // Roles share their plans.
             || (function.volatility != 'i' && search_path::has_users_schema(self.catalog, function))
+            || (search_path::has_own_path(function) && !self.may_be_indexed(function) && self.may_ask_for_path(function))
             || self.calling.contains(&object.id)
             || most_volatile(arguments).is_volatile()
     }

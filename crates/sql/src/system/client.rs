@@ -33,5 +33,18 @@ pub const BUILTINS: &[Builtin] = &[
 
 /// Nothing counts a cluster's transactions, and no row has an `xmin` to compare this with.
 fn transaction_number(context: &mut Context, _: &[Value]) -> Result<Value> {
-    Ok((context.env.transaction_time << 11 | i64::from(context.client()?.process % 2048)).into())
+    Ok(number_of(context.env.transaction_time, context.client()?.process).into())
+}
+
+fn number_of(began: i64, process: u32) -> i64 {
+    began << 11 | i64::from(process % 2048)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    #[should_panic(expected = "two sessions")]
+    fn known_bug_two_transactions_of_one_microsecond_share_a_number() {
+        assert_ne!(super::number_of(1, 7), super::number_of(1, 2055), "two sessions have one number");
+    }
 }

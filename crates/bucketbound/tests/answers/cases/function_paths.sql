@@ -94,3 +94,13 @@ SELECT plain(), lent(), closed(), plain()
 SET search_path = private, public
 SELECT plain(), lent(), closed(), plain()
 RESET ROLE
+
+## built-ins go by the path of the function that calls them (connected to it)
+CREATE SCHEMA books; CREATE TABLE books.bills (n int); CREATE SEQUENCE books.numbers
+CREATE FUNCTION found(name text) RETURNS bool LANGUAGE sql STABLE AS 'SELECT to_regclass(name) IS NOT NULL'
+CREATE FUNCTION drawn(name text) RETURNS bigint LANGUAGE sql AS 'SELECT nextval(name)'
+CREATE FUNCTION direct(name text) RETURNS text LANGUAGE sql STABLE SET search_path = books AS 'SELECT name::regclass::text'
+CREATE FUNCTION nested(name text) RETURNS bool LANGUAGE sql STABLE SET search_path = books, public AS 'SELECT found(name)'
+CREATE FUNCTION draws() RETURNS bigint LANGUAGE sql SET search_path = books, public AS $$ SELECT drawn('num' || 'bers') $$
+SELECT direct(name), nested(name), found(name) FROM unnest('{bills}'::text[]) name
+SELECT draws()
