@@ -300,7 +300,7 @@ impl Caches {
         let template = &statement.template;
         account::spend_on(template.len() + statement.arguments.size_in_bytes())?;
         let mut hasher = FxHasher::default();
-        let path = authority.usable(statement.path(&schema.catalog));
+        let path = authority.usable(&schema.catalog, statement.path(&schema.catalog));
         (&schema.digest.as_bytes()[..8], template, &path).hash(&mut hasher);
         signature(statement).for_each(|argument| argument.hash(&mut hasher));
         let is_ours = |cached: &Arc<Cached>| {

@@ -213,7 +213,7 @@ impl<'a> Binder<'a> {
         ];
         let (mut bodies, mut met) = (vec![&function.query], Vec::new());
         while let Some(body) = bodies.pop().map(|it| it.to_lowercase()) {
-            if PARTS.iter().any(|part| body.contains(part)) {
+            if PARTS.iter().any(|part| body.contains(part)) || !met.is_empty() && body.contains("nextval") {
                 return true;
             }
             for object in self.catalog.objects().inspect(|_| account::charge(1 + body.len() / 64)) {

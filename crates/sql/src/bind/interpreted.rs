@@ -89,8 +89,13 @@ impl<'a> Binder<'a> {
 
     /// Whether a function that must not see its statement's rows may read a table of a name that `is_changed`.
     pub(super) fn stable_code_may_read(&self, is_changed: impl Fn(&str) -> bool) -> bool {
+        // A policy or a domain's check may read any table.
         let leads_there = |word: &str| {
-            word == "execute" || is_changed(word) || self.catalog.views.iter().any(|it| it.name == word)
+            word == "execute"
+                || is_changed(word)
+                || self.catalog.views.iter().any(|it| it.name == word)
+                || self.catalog.tables.iter().any(|it| it.name == word && it.has_row_security)
+                || self.catalog.objects().any(|it| it.name == word)
         };
         let may_read =
             |it: &Function| !it.guise.functions().is_empty() || self.names_code(&it.query, leads_there);

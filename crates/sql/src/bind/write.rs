@@ -302,6 +302,7 @@ impl<'a> Binder<'a> {
             WriteKind::Insert(NewRows::Copy(..), _) => {
                 let changes_others = writer.triggered.is_some()
                     || self.calls_volatile_code()
+                    || table.checks.iter().any(|it| self.names_code(&it.condition.text, |_| false))
                     || table.is_partitioned()
                     || table.parent().is_some();
                 self.stable_code_may_read(|name| {

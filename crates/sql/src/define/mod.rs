@@ -145,7 +145,7 @@ impl<'a> Definer<'a> {
             actor: context.actor.clone(),
             path: match context.actor.owns_database() {
                 true => context.path.clone(),
-                false => context.authority().usable(context.path.clone()),
+                false => context.authority().usable(&context.catalog, context.path.clone()),
             },
             is_only: false,
             notice: None,

@@ -94,9 +94,10 @@ impl<'a> Authority<'a> {
         lists.map(|(_, list)| list.held_by(self.actor)).collect()
     }
 
-    /// A search path passes over the schemas that its role may not use.
-    pub fn usable(self, mut path: Path) -> Path {
-        let is_closed = |id: &Id| !self.held(*id, Kind::Schema).contains(Allowed::USAGE);
+    /// A search path passes over the schemas that its role may not use, but never over the temporary one.
+    pub fn usable(self, catalog: &catalog::Catalog, mut path: Path) -> Path {
+        let is_closed =
+            |id: &Id| !catalog.is_temporary(*id) && !self.held(*id, Kind::Schema).contains(Allowed::USAGE);
         if !self.actor.privileges.open_every_schema() && path.iter().any(is_closed) {
             path.to_mut().retain(|id| !is_closed(id));
         }

@@ -167,7 +167,9 @@ fn enter_as_user<T>(
     run: impl FnOnce(&Function, &mut Frame) -> Result<T>,
 ) -> Result<T> {
     let mut context = connection.context();
-    let own_path = context.own_path(&schema.catalog, function)?.map(|path| context.authority().usable(path));
+    let own_path = context
+        .own_path(&schema.catalog, function)?
+        .map(|path| context.authority().usable(&schema.catalog, path));
     let was_order_unknown = context.running().is_order_unknown;
     if own_path.is_none() {
         context.check_order_is_moot(&function.query)?;

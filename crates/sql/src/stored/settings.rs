@@ -172,7 +172,7 @@ impl Context {
     pub(crate) fn find_users_path(&mut self) {
         if self.running.is_some() {
             self.find_path_again();
-            self.path = self.authority().usable(self.path.clone());
+            self.path = self.authority().usable(&self.catalog, self.path.clone());
         }
     }
 

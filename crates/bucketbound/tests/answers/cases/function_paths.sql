@@ -104,3 +104,13 @@ CREATE FUNCTION nested(name text) RETURNS bool LANGUAGE sql STABLE SET search_pa
 CREATE FUNCTION draws() RETURNS bigint LANGUAGE sql SET search_path = books, public AS $$ SELECT drawn('num' || 'bers') $$
 SELECT direct(name), nested(name), found(name) FROM unnest('{bills}'::text[]) name
 SELECT draws()
+
+## every user has the session's temporary tables on its path (connected to it)
+CREATE ROLE pathless_sweeper; CREATE TABLE bills AS SELECT 1 AS n; CREATE TEMP TABLE bills AS SELECT 2 AS n
+GRANT ALL ON public.bills, pg_temp.bills TO pathless_sweeper
+CREATE FUNCTION sweep() RETURNS int LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN RETURN (SELECT n FROM bills); END'
+ALTER FUNCTION sweep() OWNER TO pathless_sweeper
+SELECT sweep()
+SET ROLE pathless_sweeper
+SELECT n FROM bills
+RESET ROLE

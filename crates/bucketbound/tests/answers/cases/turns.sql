@@ -163,3 +163,12 @@ SET ROLE turns_clerk
 DELETE FROM heads
 RESET ROLE
 SELECT * FROM secret, open
+
+## a default may reach the table of its COPY through a domain (connected to it)
+CREATE TABLE orders (id int, batch int)
+CREATE FUNCTION is_new(n int) RETURNS bool LANGUAGE plpgsql STABLE AS 'BEGIN RETURN NOT EXISTS (SELECT FROM orders WHERE batch = n); END'
+CREATE DOMAIN fresh AS int CHECK (is_new(VALUE))
+CREATE FUNCTION next_batch() RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN RETURN 7::fresh; END'
+ALTER TABLE orders ALTER batch SET DEFAULT next_batch()
+COPY orders (id) FROM STDIN \data 1|2|3|
+SELECT * FROM orders ORDER BY id
