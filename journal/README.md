@@ -194,6 +194,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [Four coincidences let one lost object halve a payment](bug-a-lost-object-still-halved-a-payment.md) | open |
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
 | committing | [A whole payment across databases starves behind lockers](bug-a-whole-payment-starves-behind-lockers.md) | open |
+| committing | [Readers that write elsewhere halve a writer's commits](bug-readers-halve-a-writers-commits.md) | open |
 | ownership | [A damaged batch or segment of a dead node kept all its databases out](bug-a-damaged-batch-stopped-every-database.md) | open |
 | ownership | [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md) | open |
 | failover | [Healthy nodes are replaced, and storms only count it](bug-healthy-nodes-are-replaced.md) | open |
@@ -211,6 +212,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A row trigger limits the size of a lone COPY](bug-a-row-trigger-limits-a-lone-copy.md) | open |
 | sql | [Small differences that give no error](bug-small-differences-that-give-no-error.md) | open |
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
+| sessions | [An advisory key cannot be taken in both ways](bug-an-advisory-key-is-taken-in-two-ways.md) | open |
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
 | security | [The audit log lost lines if a node died, or nobody read it](bug-the-audit-log-lost-lines.md) | open |

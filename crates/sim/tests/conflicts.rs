@@ -122,6 +122,27 @@ fn readers_that_run_step_by_step_cost_a_writer_no_more_than_others() {
 }
 
 #[test]
+#[should_panic(expected = "the writer has kept only")]
+fn known_bug_readers_that_write_elsewhere_halve_a_writers_commits() {
+    holds(6, |cluster| {
+        Box::pin(async move {
+            set_up(cluster, SECOND).await;
+            let alone = beside_writer(cluster, cluster.sleep(20 * SECOND)).await.len();
+            let keep_reading = async |index: usize| {
+                let mut reader = log_in(cluster, "clerk").await;
+                loop {
+                    reader.query(&whole(&[READ, STEP, SLOW][..1 + index % 2 * 2])).await.unwrap();
+                }
+            };
+            let readers = cluster.world.timeout(20 * SECOND, join_all((0..10).map(keep_reading)));
+            let commits = beside_writer(cluster, async { drop(readers.await) }).await.len();
+            assert!(commits > alone * 2 / 3, "the writer has kept only {commits} commits of {alone}");
+            Ok(())
+        })
+    });
+}
+
+#[test]
 fn a_whole_transaction_across_databases_does_not_conflict_for_a_slow_step() {
     holds(20, |cluster| {
         Box::pin(async move {
@@ -244,6 +265,20 @@ fn known_bug_a_whole_transaction_conflicts_if_it_waits_for_a_lock_after_a_setval
             let request = whole(&[set, "SELECT pg_advisory_xact_lock(1)"]);
             futures::join!(client.query(&request), meanwhile).0.unwrap_or_else(|failure| panic!("{failure}"));
             Ok(())
+        })
+    });
+}
+
+/// COMMIT can revise an answer's rows, but not its notices.
+#[test]
+#[should_panic(expected = "another transaction changed")]
+fn known_bug_a_whole_transaction_conflicts_if_a_busy_row_is_in_a_notice() {
+    holds(1, |cluster| {
+        Box::pin(async move {
+            set_up(cluster, Duration::ZERO).await;
+            let tell = "CREATE FUNCTION d0.public.tell(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE '%', n; RETURN n; END $$";
+            log_in(cluster, "postgres").await.query(tell).await.unwrap();
+            commits(cluster, "postgres", &["SELECT d0.public.tell(n) FROM d0.public.t"]).await
         })
     });
 }

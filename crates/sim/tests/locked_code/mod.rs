@@ -584,3 +584,14 @@ fn known_bug_a_whole_payment_across_databases_starves_behind_lockers() {
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "a free key was refused")]
+fn known_bug_stored_code_is_refused_a_key_that_a_client_has_released() {
+    on_three_nodes(async |cluster| {
+        let (mut client, mut worker) =
+            two_after(cluster, &function("claim()", "bool", "RETURN pg_try_advisory_xact_lock(1)")).await;
+        assert_eq!(client.say("SELECT pg_advisory_lock(1); SELECT pg_advisory_unlock(1)").await, "t");
+        assert_eq!(worker.say("SELECT claim()").await, "t", "a free key was refused");
+    });
+}
