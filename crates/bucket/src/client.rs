@@ -265,6 +265,11 @@ impl Bucket {
         self.scheduler.state().admission.connections.are_takeovers_queueing(self.host.now())
     }
 
+    /// See [`Store::take_date`].
+    pub fn take_date(&self) -> Option<i64> {
+        self.store.take_date()
+    }
+
     pub fn counts(&self) -> Counts {
         self.scheduler.state().counts
     }

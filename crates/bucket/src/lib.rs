@@ -85,6 +85,10 @@ pub trait Store: Send + Sync + 'static {
     ) -> Reply<Vec<Listed>> {
         self.list(prefix, after, limit)
     }
+    /// The date that came with the answer to the last write, in microseconds since 1970. Each is given only once.
+    fn take_date(&self) -> Option<i64> {
+        None
+    }
 }
 
 /// How far the attempts at one listing have got: the keys so far, and the token that asks for more. Among delete markers

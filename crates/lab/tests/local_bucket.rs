@@ -144,3 +144,12 @@ async fn other_tools_can_page_through_folders() {
     assert!(second.contains("<Prefix>prefix/c/<") && second.contains("<KeyCount>1<"), "{second}");
     assert!(second.contains("<IsTruncated>false<"), "{second}");
 }
+
+#[tokio::test]
+async fn the_answer_to_a_write_tells_the_time_once() {
+    let (rig, host) = (Rig::start(Latency::NONE).await, Host::real());
+    let earliest = host.wall_micros() - 2_000_000;
+    assert!(rig.witness.create("key", BODY).await.unwrap());
+    assert!((earliest..=host.wall_micros()).contains(&rig.witness.take_date().unwrap()));
+    assert_eq!(rig.witness.take_date(), None);
+}

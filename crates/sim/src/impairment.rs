@@ -25,6 +25,7 @@ pub struct Requests {
     pub node: Option<usize>,
     /// Reads, or else writes and deletes.
     pub reads: Option<bool>,
+    pub verb: Option<Verb>,
     /// Part of a key, such as `/pages/`.
     pub about: &'static str,
     /// One sixth of the keys, by their first segment, which is how S3 partitions a bucket.
@@ -125,11 +126,12 @@ impl Impairments {
 
 impl Impairment {
     fn meets(&self, event: Event, bytes: usize) -> bool {
-        let Requests { node, reads, about, sixth, least_bytes, first } = self.requests;
+        let Requests { node, reads, verb, about, sixth, least_bytes, first } = self.requests;
         let sixth_of =
             |key: &str| xxhash_rust::xxh3::xxh3_64(key.split('/').next().unwrap_or_default().as_bytes()) % 6;
         let is_met = node.is_none_or(|node| node == event.node)
             && reads.is_none_or(|reads| reads == (event.verb < Verb::Put))
+            && verb.is_none_or(|verb| verb == event.verb)
             && bytes >= least_bytes
             && first.is_none_or(|first| self.hits.load(Relaxed) < first)
             && event

@@ -73,6 +73,8 @@ struct Conditions {
     conflicting: Set<usize>,
     /// The date that the bucket's clock has stopped at.
     stopped_at: Option<i64>,
+    /// In microseconds.
+    proxy_lead: i64,
     /// How long a request keeps the bucket from the next, and when the last that has come will be done.
     effort: Duration,
     busy_until: Instant,
@@ -103,7 +105,7 @@ impl SimulatedBucket {
 
     /// The bucket as `node` reaches it.
     pub fn store(self: &Arc<Self>, node: usize, process: &Process) -> Arc<dyn Store> {
-        Arc::new(Access { bucket: self.clone(), node, process: process.clone() })
+        Arc::new(Access { bucket: self.clone(), node, process: process.clone(), date: Arc::default() })
     }
 
     pub fn set_weather(&self, weather: Weather) {
@@ -129,6 +131,11 @@ impl SimulatedBucket {
     /// From now on, no object is listed with a later date than this moment's.
     pub fn stop_clock(&self) {
         self.conditions.lock().stopped_at = Some(self.world.wall_micros());
+    }
+
+    /// From now on, answers are dated by a proxy whose clock is so many seconds ahead of the bucket's.
+    pub fn set_proxy_lead(&self, seconds: i64) {
+        self.conditions.lock().proxy_lead = seconds * 1_000_000;
     }
 
     /// The keys that contain `part`.
@@ -209,6 +216,11 @@ impl SimulatedBucket {
         })
     }
 
+    fn date(&self) -> i64 {
+        let (now, conditions) = (self.world.wall_micros(), self.conditions.lock());
+        (now - now.rem_euclid(1_000_000)).min(conditions.stopped_at.unwrap_or(now)) + conditions.proxy_lead
+    }
+
     fn count(&self, event: Event) {
         let census = &mut self.conditions.lock().census;
         for key in event.keys {
@@ -273,6 +285,7 @@ struct Access {
     bucket: Arc<SimulatedBucket>,
     node: usize,
     process: Process,
+    date: Arc<Mutex<Option<i64>>>,
 }
 
 impl Access {
@@ -286,7 +299,7 @@ impl Access {
     ) -> Reply<T> {
         let access = self.clone();
         Box::pin(async move {
-            let Self { bucket, node, process } = access.clone();
+            let Self { bucket, node, process, date } = access.clone();
             bucket.traps.freeze_if_due(Side::Before, Event { node, verb, keys: &keys }, &process);
             process.running().await;
             keys.iter().for_each(|key| bucket.executor.witness(key.as_bytes()));
@@ -330,7 +343,11 @@ impl Access {
                 _ => std::future::pending().await,
             };
             bucket.link.carry(Way::Down, &keys, reply.as_ref().map_or(0, T::bytes), || false).await;
+            let answered_at = bucket.date();
             bucket.world.sleep(back).await;
+            if matches!(verb, Verb::Put | Verb::Create) && reply.is_ok() {
+                *date.lock() = Some(answered_at);
+            }
             reply
         })
     }
@@ -397,5 +414,9 @@ impl Store for Access {
             0,
             Box::pin(async move { bucket.list(&prefix, after.as_deref(), limit).await }),
         )
+    }
+
+    fn take_date(&self) -> Option<i64> {
+        self.date.lock().take()
     }
 }

@@ -4,6 +4,8 @@
 //! with no keys. It also fails a whole listing for one key that it dislikes, and drops the slash that ends another.
 //! So a failure gets a status that says so, and we parse listings ourselves.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use bucket::Listed;
 use object_store::{
@@ -12,6 +14,7 @@ use object_store::{
         HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
     },
 };
+use parking_lot::Mutex;
 use quick_xml::{Reader, events::Event};
 use serde::{Deserialize, de::IgnoredAny};
 
@@ -30,13 +33,16 @@ pub struct Page {
 #[derive(Clone)]
 pub struct Substitute(pub Vec<u8>);
 
+/// The `Date` of the last answer to an upload that succeeded, in microseconds.
+pub type LastDate = Arc<Mutex<Option<i64>>>;
+
 #[derive(Debug)]
-pub struct Connector;
+pub struct Connector(pub LastDate);
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let client = || ReqwestConnector::default().connect(options);
-        Ok(HttpClient::new(Checked { usual: client()?, for_large_reads: client()? }))
+        Ok(HttpClient::new(Checked { usual: client()?, for_large_reads: client()?, date: self.0.clone() }))
     }
 }
 
@@ -45,6 +51,12 @@ struct Checked {
     usual: HttpClient,
     /// A connection that has carried one keeps a buffer of 400 KB. Among the usual ones, hundreds soon would.
     for_large_reads: HttpClient,
+    date: LastDate,
+}
+
+fn date_of(response: &HttpResponse) -> Option<i64> {
+    let date = jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(response.headers().get("date")?);
+    date.ok().map(jiff::Timestamp::as_microsecond)
 }
 
 fn range_bytes(request: &HttpRequest) -> Option<u64> {
@@ -61,10 +73,15 @@ impl HttpService for Checked {
         }
         let is_listing = request.uri().query().is_some_and(|it| it.split('&').any(|it| it == "list-type=2"));
         let is_download = request.method() == "GET" && !is_listing;
+        // A source of credentials is sent PUTs too, but its answers have no tag.
+        let is_put = request.method() == "PUT";
         let is_large = range_bytes(&request).is_some_and(|bytes| bytes > LARGE_READ_BYTES);
         let response = if is_large { &self.for_large_reads } else { &self.usual }.execute(request).await?;
         if response.status().is_redirection() {
             return Ok(wrong_region(response));
+        }
+        if is_put && response.status().is_success() && response.headers().contains_key("etag") {
+            *self.date.lock() = date_of(&response);
         }
         // An object may hold anything, and may be large.
         if !response.status().is_success() || (is_download && response.headers().contains_key("etag")) {

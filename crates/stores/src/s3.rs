@@ -16,7 +16,7 @@ use object_store::{
 };
 
 use crate::{
-    answers::{Connector, Page, Substitute},
+    answers::{Connector, LastDate, Page, Substitute},
     credentials::Renewed,
 };
 
@@ -30,6 +30,7 @@ pub struct S3Store {
     client: AmazonS3,
     /// Empty, or ends with a slash.
     prefix: Arc<str>,
+    date: LastDate,
 }
 
 impl S3Store {
@@ -52,16 +53,17 @@ impl S3Store {
             matches!(setting, Setting::Endpoint | Setting::S3Endpoint) && endpoint.starts_with("http://")
         });
 
+        let date = LastDate::default();
         let builder = (defaults(is_plain).into_iter().chain(settings))
             .fold(AmazonS3Builder::new(), |builder, (setting, value)| builder.with_config(setting, value))
             .with_bucket_name(name)
-            .with_http_connector(Connector)
+            .with_http_connector(Connector(date.clone()))
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
         let client = Renewed::install(with_digests(builder))
             .and_then(AmazonS3Builder::build)
             .map_err(|error| format!("cannot open {url}: {error}"))?;
         let prefix = if prefix.as_ref().is_empty() { String::new() } else { format!("{prefix}/") };
-        Ok(Self { client, prefix: prefix.into() })
+        Ok(Self { client, prefix: prefix.into(), date })
     }
 
     /// Uploads an object with one bit flipped after its digest was taken. A sound bucket refuses it.
@@ -167,7 +169,7 @@ impl Store for S3Store {
         limit: usize,
         bookmark: &Bookmark,
     ) -> Reply<Vec<Listed>> {
-        let Self { client, prefix: root } = self.clone();
+        let Self { client, prefix: root, .. } = self.clone();
         let (prefix, limit) = ([&root, prefix].concat(), limit.min(KEYS_PER_REQUEST));
         let (offset, bookmark) = (after.map(|after| [&root, after].concat()), bookmark.clone());
         Box::pin(async move {
@@ -211,6 +213,10 @@ impl Store for S3Store {
             }
             Ok(found)
         })
+    }
+
+    fn take_date(&self) -> Option<i64> {
+        self.date.lock().take()
     }
 }
 

@@ -87,6 +87,10 @@ impl<S: Store> Store for Striped<S> {
             Ok(found)
         })
     }
+
+    fn take_date(&self) -> Option<i64> {
+        self.0.iter().filter_map(S::take_date).max()
+    }
 }
 
 #[cfg(test)]

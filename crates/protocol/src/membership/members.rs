@@ -18,6 +18,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, OnceCell};
 
 use super::{
+    dates,
     heartbeat::Beat,
     marks::{self, Marks, STANDBY},
     roster::{Location, Member, Roster},
@@ -165,7 +166,7 @@ impl Members {
         members.refresh().await;
         host.duty(members.clone().renew());
         host.duty(members.clone().watch());
-        host.duty(members.clone().keep_time());
+        host.duty(dates::keep_time(host.clone(), members.bucket.clone(), log.clone()));
         members
     }
 
@@ -375,19 +376,6 @@ impl Members {
                 if self.state.lock().watched.get(&node).is_some_and(|watched| !watched.announced) {
                     self.announce_gone(node).await;
                 }
-            }
-        }
-    }
-
-    /// We go on committing while the bucket refuses heartbeats or their listing, so our clock needs its dates from elsewhere.
-    async fn keep_time(self: Arc<Self>) {
-        let (clock, usual_age) = (self.log.clock(), BEAT_EVERY + WATCH_EVERY * 3 / 2);
-        loop {
-            self.host.sleep(usual_age.saturating_sub(clock.age_of_bucket_time()).max(WATCH_EVERY / 2)).await;
-            if clock.age_of_bucket_time() >= usual_age
-                && let Some(date) = self.bucket.date_beside(&keys::log(self.log.writer())).await
-            {
-                clock.see_bucket_time(Timestamp::from_micros(date));
             }
         }
     }

@@ -16,6 +16,7 @@
 //! Views may differ, and a live node may be declared gone by mistake. That costs time, and never a
 //! wrong answer.
 
+mod dates;
 mod heartbeat;
 mod marks;
 mod members;

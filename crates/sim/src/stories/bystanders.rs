@@ -5,7 +5,7 @@ use lab::bucket::Capacity;
 use node::NodeId;
 
 use super::{Step, chains::within, gray::create_blobs, observers::expect_within, staging::insert};
-use crate::{Cluster, Effect, Halt, Impaired, Requests, millis, run::tidy, secs};
+use crate::{Cluster, Effect, Halt, Impaired, Requests, Verb, millis, run::tidy, secs};
 
 fn throttle_heartbeats(cluster: &Cluster) -> Impaired {
     let reads = cluster.dice.pick(&[None, Some(true), Some(false)]);
@@ -19,16 +19,32 @@ async fn succeeds(cluster: &Cluster, node: usize, sql: &str) -> bool {
 
 /// Nodes go on committing, so they must learn the bucket's time from something else.
 pub async fn time_goes_on_while_the_heartbeats_are_throttled(cluster: &Cluster) -> Step {
+    time_goes_on(cluster, || throttle_heartbeats(cluster)).await
+}
+
+/// Whatever else fails, a node that commits has answers to its writes. A proxy may date those by a clock of its own.
+pub async fn time_goes_on_while_every_listing_fails(cluster: &Cluster) -> Step {
+    let Cluster { dice, bucket, .. } = cluster;
+    bucket.set_proxy_lead(dice.pick(&[0, 0, -86_400, 86_400]));
+    cluster.sleep(secs(10)).await;
+    let listings = Requests { verb: Some(Verb::List), ..Requests::default() };
+    let trials = dice.chance(0.5).then(|| Requests { about: "/probe/", ..Requests::default() });
+    let effect = dice.pick(&[Effect::Fail, Effect::Lose]);
+    let impair = |requests| bucket.impairments.add(requests, effect);
+    time_goes_on(cluster, || (impair(listings), trials.map(impair))).await
+}
+
+async fn time_goes_on<T>(cluster: &Cluster, begin_fault: impl FnOnce() -> T) -> Step {
     let create = "CREATE TABLE d0.stamps (at timestamptz DEFAULT now())";
     succeeds(cluster, 0, create).await.then_some(()).ok_or(Halt::Astray)?;
-    let _throttle = throttle_heartbeats(cluster);
+    let _fault = begin_fault();
     for turn in 0..12 {
         cluster.sleep(secs(3)).await;
         let insert = "INSERT INTO d0.stamps DEFAULT VALUES RETURNING extract(epoch FROM at)::bigint";
         let sent_at = cluster.world.wall_micros() / 1_000_000;
         let answers = async { cluster.log_in(turn % 3).await?.query(insert).await }.await;
         let stored = answers.ok().and_then(|it| it[0].rows[0].integer(0)).ok_or(Halt::Astray)?;
-        if stored < sent_at - 2 {
+        if !(sent_at - 2..sent_at + 60).contains(&stored) {
             return Err(Halt::Wrong(format!("now() was {} s behind", sent_at - stored)));
         }
     }
