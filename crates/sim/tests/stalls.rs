@@ -63,7 +63,7 @@ async fn starved<T>(cluster: &Cluster, nodes: &[usize], wait: Duration, work: im
 /// A gateway that had not heard of the handover would send the write to the last owner, and wait until that is replaced.
 #[test]
 fn no_stall_follows_a_cut_of_the_last_owner() {
-    holds(prepare, 30, |cluster| {
+    holds(prepare, 600, |cluster| {
         Box::pin(async move {
             let home = cluster.owner(0).ok_or(Halt::Astray)?;
             let id = cluster.status(home).and_then(|it| NodeId::parse(&it.id)).ok_or(Halt::Astray)?;
@@ -82,7 +82,9 @@ fn no_stall_follows_a_cut_of_the_last_owner() {
             cluster.set_isolated(stand_in, true);
             let create = async || client.query("CREATE TABLE IF NOT EXISTS d0.late (n int)").await.is_ok();
             within(cluster, SECOND / 2, "a write to a healthy owner", cluster.until(60 * SECOND, create))
-                .await
+                .await?;
+            let log_in = cluster.until(60 * SECOND, async || cluster.log_in(gateway).await.is_ok());
+            within(cluster, 5 * SECOND, "a login", log_in).await
         })
     });
 }
@@ -357,35 +359,40 @@ fn a_voter_that_is_cut_from_the_bucket_after_an_overload_soon_gives_up() {
     });
 }
 
-/// A cut link is gone round within seconds. This one is too slow for a payment's deadlines, and is kept.
+/// The link is too slow for a payment's deadlines, and too quick to be hung up on.
 #[test]
-#[should_panic(expected = "a payment beside a slow link took over 20s")]
-fn known_bug_one_slow_link_stops_payments() {
-    holds(prepare, 30, |cluster| {
-        Box::pin(async move {
-            let mut client = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
-            let tables = cluster.databases().map(|it| format!("CREATE TABLE d{it}.paid (cents INT);"));
-            client.query(&String::from_iter(tables)).await.map_err(|_| Halt::Astray)?;
-            cluster.sleep(4 * SECOND).await;
-            cluster.wires.set_link_lag(0, 1, SECOND * 3 / 5);
-            let ends = cluster.world.now() + 30 * SECOND;
-            let payer = async |database: u32| {
-                let node = cluster.owner(database).ok_or(Halt::Astray)?;
-                let legs = [database, database + 1].map(|it| format!("INSERT INTO d{it}.paid VALUES (1);"));
-                let pays =
-                    async || async { cluster.log_in(node).await?.query(&legs.concat()).await }.await.is_ok();
-                while cluster.world.now() < ends {
-                    let pay = cluster.until(30 * SECOND, pays);
-                    within(cluster, 20 * SECOND, "a payment beside a slow link", pay).await?;
-                    cluster.sleep(SECOND / 5).await;
-                }
-                Ok(())
-            };
-            let paid = try_join_all(cluster.databases().step_by(2).map(payer)).await;
-            cluster.wires.set_link_lag(0, 1, Duration::ZERO);
-            paid.map(drop)
-        })
+fn payments_go_round_one_slow_link() {
+    holds(prepare, 30, |cluster| Box::pin(pay_beside_a_slow_link(cluster, SECOND * 3 / 5)));
+}
+
+#[test]
+fn payments_go_on_beside_a_link_of_any_latency() {
+    holds(prepare, 60, |cluster| {
+        Box::pin(pay_beside_a_slow_link(cluster, cluster.dice.any_scale(SECOND / 20, 4 * SECOND)))
     });
+}
+
+async fn pay_beside_a_slow_link(cluster: &Cluster, lag: Duration) -> Result<(), Halt> {
+    let mut client = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
+    let tables = cluster.databases().map(|it| format!("CREATE TABLE d{it}.paid (cents INT);"));
+    client.query(&String::from_iter(tables)).await.map_err(|_| Halt::Astray)?;
+    cluster.sleep(4 * SECOND).await;
+    cluster.wires.set_link_lag(0, 1, lag);
+    let ends = cluster.world.now() + 30 * SECOND;
+    let payer = async |database: u32| {
+        let node = cluster.owner(database).ok_or(Halt::Astray)?;
+        let legs = [database, database + 1].map(|it| format!("INSERT INTO d{it}.paid VALUES (1);"));
+        let pays = async || async { cluster.log_in(node).await?.query(&legs.concat()).await }.await.is_ok();
+        while cluster.world.now() < ends {
+            let pay = cluster.until(30 * SECOND, pays);
+            within(cluster, 20 * SECOND, "a payment beside a slow link", pay).await?;
+            cluster.sleep(SECOND / 5).await;
+        }
+        Ok(())
+    };
+    let paid = try_join_all(cluster.databases().step_by(2).map(payer)).await;
+    cluster.wires.set_link_lag(0, 1, Duration::ZERO);
+    paid.map(drop)
 }
 
 /// About one of these storms in 150 has such a node.

@@ -3,7 +3,7 @@
 //! A paused or cut-off node keeps its sockets open, so a call can hang with no error. We ping a peer that goes
 //! quiet while we wait for it. If it stays silent for longer than our *patience*, nobody waits for it under a
 //! lock. Soon after, new calls are refused, and in the end we hang up, which fails the rest. For as long as it
-//! cannot be dialed, we try to reach it by a [relay](super::relay).
+//! cannot be dialed, we try to reach it by a [relay](super::relay). A link that is only slow gets a [detour](super::detour).
 //!
 //! Patience starts short, because others wait while we do. It follows how long pings take, so that a slow
 //! network only makes things slow. One late answer, as after a pause, teaches nothing, and it has a fixed bound.
@@ -30,6 +30,8 @@ use super::{
 pub const LEAST_PATIENCE: Duration = Duration::from_millis(200);
 /// A peer that has been silent this long is out of reach: its calls fail, and we look for other ways to its shards.
 pub const HANG_UP_AFTER: Duration = Duration::from_millis(2500);
+/// Payments hold a lock for a round trip, and jam behind one that is longer than this.
+pub const SLOW_LINK: Duration = Duration::from_millis(300);
 /// A peer counts as silent after this many times our patience with it, and always by the time that we hang up.
 pub const SILENT_AFTER_PATIENCES: f64 = 2.5;
 
@@ -303,8 +305,26 @@ impl Link {
     /// Keeps the link up until the peer is gone.
     pub async fn maintain(&self, peers: &Peers, peer: IncarnationId, address: &str) {
         let _closing = Closing { link: self, peers, for_good: true };
-        if let Err(cause) = self.stay_connected(peers, peer, address).await {
+        if let Err(cause) = self.take_quicker_way(peers, peer, address).await {
             peers.members.declare_gone(peer, cause);
+        }
+    }
+
+    async fn take_quicker_way(&self, peers: &Peers, peer: IncarnationId, address: &str) -> Result<(), Gone> {
+        let is_slow = || self.round_trip() > SLOW_LINK && (self.is_direct() || !self.is_connected());
+        loop {
+            let relay = tokio::select! {
+                biased;
+                gone = self.stay_connected(peers, peer, address) => return gone,
+                relay = peers.find_detour(peer, is_slow) => relay,
+            };
+            let dialed = peers.host.timeout(HANG_UP_AFTER, peers.dial_through(&relay, peer)).await;
+            let Some(stream) = dialed.flatten() else { continue };
+            tokio::select! {
+                biased;
+                held = self.hold(peers, peer, address, stream, Path::Relayed) => held?,
+                () = peers.outlive_detour(&relay, peer) => {}
+            }
         }
     }
 

@@ -9,6 +9,7 @@ pub mod channel;
 pub mod claims;
 pub mod crowd;
 pub mod deadline;
+mod detour;
 mod hiccups;
 pub mod incoming;
 pub mod large;

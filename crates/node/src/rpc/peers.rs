@@ -46,6 +46,8 @@ pub struct Peers {
     /// The connections that peers have made to us.
     callers: Mutex<Vec<Weak<Incoming>>>,
     hiccups: Mutex<Hiccups>,
+    /// Held by the one link that may look for a [detour](super::detour).
+    pub(super) seeking_detour: tokio::sync::Mutex<()>,
 }
 
 impl Peers {
@@ -61,6 +63,7 @@ impl Peers {
             links: RwLock::default(),
             callers: Mutex::default(),
             hiccups: Mutex::default(),
+            seeking_detour: Default::default(),
         })
     }
 

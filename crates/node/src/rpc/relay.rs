@@ -17,9 +17,18 @@ pub const OPENING: [u8; 8] = *b"BKBRELAY";
 impl Peers {
     /// A stream that leads to `peer`, or else soon ends. It goes through any node that we reach.
     pub(super) async fn dial_by_relay(&self, peer: IncarnationId) -> Option<Box<dyn Stream>> {
+        self.dial_through(&self.pick_relay(|_| true)?, peer).await
+    }
+
+    /// The address of any node that we reach directly, and that `will_do`.
+    pub(super) fn pick_relay(&self, will_do: impl Fn(IncarnationId) -> bool) -> Option<Arc<str>> {
         let roster = self.members.roster();
-        let reached: Vec<_> = roster.live.keys().filter_map(|&node| self.direct_address(node)).collect();
-        let relay = &reached[(self.host.random() as usize).checked_rem(reached.len())?];
+        let nodes = roster.live.keys().copied().filter(|&node| will_do(node));
+        let reached: Vec<_> = nodes.filter_map(|node| self.direct_address(node)).collect();
+        Some(reached[(self.host.random() as usize).checked_rem(reached.len())?].clone())
+    }
+
+    pub(super) async fn dial_through(&self, relay: &str, peer: IncarnationId) -> Option<Box<dyn Stream>> {
         let mut stream = self.shared.network.connect(relay).await.ok()?;
         // Its own greeting.
         Inbox::new(&mut stream, &self.shared.clock).next(|| {}).await.ok()?;
