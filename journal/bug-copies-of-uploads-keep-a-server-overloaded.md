@@ -1,6 +1,6 @@
-# Copies of uploads keep one server of the bucket overloaded
+# Copies of uploads kept one server of the bucket overloaded
 
-Kind: bug. Area: bucket. Status: open.
+Kind: bug. Area: bucket. Status: fixed.
 
 **How it showed.** Fifty nodes were [loading 4 TB](month-end-over-4-tb.md#loading) at 8.3 GB/s, onto 190 servers. The slowest took about 55 MB/s at best, and fell behind. The whole load then stood still for over four minutes, until we stopped it.
 That server had up to 5,200 connections, and received 14 GB to store 2. Nothing was lost.
@@ -11,4 +11,10 @@ The server's kernel also ran short of memory for TCP, and some connections timed
 
 **What we did.** We limited that server to 80 connections and each node to 150 MB/s. The load then ran at 5 GB/s to its end.
 
-**To try.** Double the wait before each further copy of one transfer, and keep two attempts, not four. That makes an outage of one prefix outlast its cause by longer, which the stories of stalls must bound.
+**Fix.** A bulk transfer's first copy goes as before. Each further one waits twice as long as all before it, up to 5 s, and a node sends only one such copy in 5 s for each class.
+Doubling alone would need a long cap to relieve the server, and an outage would outlast its cause by that much. Once any copy is answered promptly, the rest follow at once.
+
+**Cost.** A transfer that is lost twice or more can wait up to 5 s for each further copy. The server still gets two attempts at each upload.
+
+**Tests.** In `copies_of_uploads_do_not_keep_a_slow_server_overloaded`, 30 s of uploads left their server 286 s of copies, and now leave under 45. `uploads_that_were_lost_twice_follow_the_first_copy_that_gets_through` bounds the cost.
+Both are in `bucket/tests/scheduler.rs`. The load of 4 TB has not been run again.

@@ -89,4 +89,41 @@ Only the first looks like a gain, and four seeds are too few for `slow`. It woul
 3. Fewer requests for each takeover, since connections are the limit while databases are being opened.
 
 The bursts of refusals after a minute did not show here, except once at the end of a `slow` round that had fallen 30 s behind.
-The tests are `known_bug_a_second_restart_makes_the_month_end_give_transactions_up` and `the_month_end_gives_nothing_up_when_every_node_restarts`, in `sim/tests/restarts.rs`.
+The tests are `the_month_end_gives_nothing_up_when_every_node_restarts_twice` and `the_month_end_gives_nothing_up_when_every_node_restarts`, in `sim/tests/restarts.rs`.
+
+## The budget, and who was refused
+
+At 1%, 40 connections carry about 730 requests a second. In the 12 s that opening 400 databases took, in seed 0:
+
+| What | Reads | MB | Needed before a database serves? |
+|---|---|---|---|
+| Segments | 1,970 | 7.2 | The bytes are. Most reads are of a kilobyte or two, beside another database's |
+| Directories | 1,290 | 0.1 | Three for each group. Reading ahead repeated some that takeovers had made |
+| Manifests | 350 | 2.7 | Yes |
+| Pages | 2,500 | 4.5 | Yes, and each names the next |
+
+That is 60% of the link, so fewer requests can save a third at most. But **the transactions given up were as many as those refused in the nodes' second life,** and no takeover had been late. The causes:
+
+| Cause | Fix |
+|---|---|
+| A node did not believe a limit of under 16 connections, and had 13. So its log's writes were turned away as often as its reads, votes were late, and writers were refused | It believes one of 8 or more |
+| With a long queue, the limit grew back within a round trip, into the room that it had made for the log. Against a store with a constant latency, one write was turned away for ten minutes | It does not grow while an urgent request that was turned away has no answer |
+| A payment was refused after 77 ms, because a node that had just joined was not reached yet. Prompt refusals are there to spare healthy databases, and there were none | While a restart of every node is under way, a passing cause is worth the request's whole deadline of 4 s |
+
+Keeping to the limit lengthened the clients' queue, so two savings pay for it. While takeovers lack connections, directories are not read ahead, and parts of segments of up to 2 KB are read in blocks of 8 KB.
+
+| `twice` at 1%, seeds 0 to 2 | The clients' queue at 30 s (s) | Given up |
+|---|---|---|
+| Before | 19.7, 18.5, 18.4 | 26, 16, 7 |
+| A limit of 8 is believed | 22.6, 20.7, 21.4 | 2, 0, 0 |
+| That, with three connections left idle | 22.8, 21.6, 21.8 | 13, 1, 0 |
+| That limit, with hardly any reading ahead | 21.3, 20.1, 21.1 | |
+| That limit, with blocks of 16 KB | 21.4, 20.7, 20.7 | 0, 0, 0 |
+| Both, with blocks of 24 KB | 21.6, 20.8, 22.0 | |
+| Both, with blocks of 8 KB | 20.9, 19.9, 20.9 | |
+| The same, and only a refusal takes the limit under 15 | 20.3, 19.9, 20.3 | 0, 2, 0 |
+
+The last two were the third cause. **The margin is thin:** a transaction that the second kill cuts off at 7.4 s is given up once the queue passes 22.6 s.
+
+**This is why the entry stays open.** The real runs that missed had 80 connections for each node, so the first cause was not theirs, and they have not been repeated at that size.
+In `slow`, takeovers of over 4 s are still refused, when a large segment lies on the slow server.

@@ -214,6 +214,12 @@ impl Bucket {
         self.scheduler.state().are_requests_scarce(self.host.now())
     }
 
+    /// Whether databases are queueing to be opened because the bucket has no more connections for us.
+    pub fn do_takeovers_lack_connections(&self) -> bool {
+        let connections = &self.scheduler.state().admission.connections;
+        connections.are_scarce() && connections.are_takeovers_queueing(self.host.now())
+    }
+
     /// Whether the bucket refuses a second write to a key while the first is overdue.
     pub fn refuses_hedges(&self) -> bool {
         self.scheduler.state().refuses_hedges()

@@ -466,3 +466,56 @@ async fn large_uploads_crowd_only_a_narrow_link() {
         assert_eq!(was_crowded, is_narrow, "at {rate}");
     }
 }
+
+/// The server works through every attempt that it has been sent, and other uploads are prompt.
+#[tokio::test(start_paused = true)]
+async fn copies_of_uploads_do_not_keep_a_slow_server_overloaded() {
+    let (host, bucket, link) = finite(Link { slow_server: Some(1), ..Link::default() });
+    let bucket = bucket.for_class(Class::Bulk);
+    let _others = flood(bucket.clone(), 2, "key", 100_000);
+    host.sleep(5 * SECOND).await;
+    timed(&host, join_all((0..30).map(|_| bucket.put("slow", vec![0; 100_000].into())))).await;
+    let backlog = link.lock().slow_server_busy_until - host.now();
+    assert!(backlog < 45 * SECOND, "30 s of uploads have left {backlog:?} of copies");
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_that_were_lost_twice_follow_the_first_copy_that_gets_through() {
+    let (host, bucket, link) = finite(Link::default());
+    let bucket = bucket.for_class(Class::Bulk);
+    let _others = flood(bucket.clone(), 2, "key", 100_000);
+    host.sleep(5 * SECOND).await;
+    link.lock().losses = 60;
+    let took = timed(&host, join_all((0..30).map(|_| bucket.put("unlucky", vec![0; 100_000].into())))).await;
+    assert!(took < 4 * SECOND, "{took:?}");
+}
+
+/// When many nodes share a bucket, this is all that one of them gets.
+#[tokio::test(start_paused = true)]
+async fn a_crowd_leaves_the_log_some_of_a_dozen_connections() {
+    let (host, bucket, _) = finite(Link { connections: Some(12), ..Link::default() });
+    let _crowd = flood(bucket.for_class(Class::Takeover), 1000, "key", 1);
+    host.sleep(2 * SECOND).await;
+    let log = bucket.for_class(Class::Commit);
+    for _ in 0..100 {
+        host.sleep(host.jitter(LATENCY)).await;
+        let took = timed(&host, log.put("log", Bytes::new())).await;
+        assert!(took < 8 * LATENCY, "a vote would be late after {took:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_parts_share_requests_only_while_connections_are_scarce() {
+    for (connections, expected) in [(None, 2000..2100), (Some(12), 200..700)] {
+        let (host, bucket, link) = finite(Link { connections, ..Link::default() });
+        let read = async |part: u64| {
+            host.sleep(SECOND * (part % 8) as u32 / 4).await;
+            let found =
+                bucket.for_task(Class::Takeover).get_part("segment", part << 10..(part + 1) << 10).await;
+            assert_eq!(found.map(|it| it.len()), Some(1024));
+        };
+        join_all((0..2000).map(read)).await;
+        let requests = link.lock().requests;
+        assert!(expected.contains(&requests), "{requests} requests on {connections:?} connections");
+    }
+}

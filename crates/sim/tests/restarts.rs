@@ -70,8 +70,7 @@ fn the_month_end_gives_nothing_up_when_every_node_restarts() {
 
 /// The nodes take 11 s in all to accept connections, as they did when real ones missed the 30 s.
 #[test]
-#[should_panic(expected = "transactions waited for over 30 s")]
-fn known_bug_a_second_restart_makes_the_month_end_give_transactions_up() {
+fn the_month_end_gives_nothing_up_when_every_node_restarts_twice() {
     for seed in 0..8 {
         let timeline =
             restart_a_hundredth(&format!("--rounds twice --down-millis 4000 --round-limit 48 --seed {seed}"));

@@ -27,8 +27,10 @@ const FAIR_WAIT: f64 = 0.15;
 const WELL_AHEAD: f64 = 0.7;
 /// Takeovers that queue for longer than this are waiting for room at the bucket.
 const QUEUEING: Duration = Duration::from_millis(50);
-/// A connection can end for other reasons. With fewer connections than one log can use, we are not the cause.
-const FEWEST: usize = 16;
+/// A connection can end for other reasons. With fewer connections than a new node begins with, we are not the cause.
+const FEWEST: usize = 8;
+/// One log can use so many, so only a refusal takes the limit below this.
+const KEPT: f64 = 15.0;
 
 #[derive(Default)]
 pub struct Connections {
@@ -44,6 +46,8 @@ pub struct Connections {
     takeover_wait: (Duration, Instant),
     /// The mean of that over our peers.
     pub peers_wait: Duration,
+    /// Whether an urgent request has been turned away since one was answered. The limit must not grow into its room.
+    pub is_room_owed: bool,
 }
 
 impl Connections {
@@ -71,8 +75,9 @@ impl Connections {
         let wait = queued.min(SLOWEST).max(self.takeover_wait(now)).min(4 * SLOWEST);
         if let Some(limit) = &mut self.learnt {
             let is_ahead = wait < self.peers_wait.mul_f64(WELL_AHEAD);
-            let pressure = if is_ahead { 0.0 } else { wait.div_duration_f64(SLOWEST) } - FAIR_WAIT;
-            (*limit, self.moved_at) = ((*limit + GROWTH * pressure).max(FEWEST as f64 * SHARE), now);
+            let pressure =
+                if is_ahead || self.is_room_owed { 0.0 } else { wait.div_duration_f64(SLOWEST) } - FAIR_WAIT;
+            (*limit, self.moved_at) = ((*limit + GROWTH * pressure).max(limit.min(KEPT)), now);
         }
         self.learnt.take_if(|limit| *limit > 1.5 * self.refused_beside as f64);
     }

@@ -107,6 +107,8 @@ pub struct Repeats {
     uploads: [Evidence; UPLOAD_SIZES],
     /// When the newest of the listings that have been answered was sent.
     listing_sent: Instant,
+    /// When a copy of a transfer was last answered promptly.
+    copy_won_at: Instant,
 }
 
 impl Repeats {
@@ -206,7 +208,7 @@ impl Repeats {
             is_lost && is_overtaken
                 || (is_lost || may_hedge) && is_silent && self.may_probe(request, gap, now)
         } else if alike.newest_prompt > flight.last_sent || self.is_outrun(flight) {
-            is_lost
+            is_lost && self.may_copy_again(flight, pending, now)
         } else if let Some(sounding) = timing.sounding(request.verb, now)
             && now - flight.last_sent < sounding.explains(request.bytes)
 // The link is not sounded for a transfer that has failed, so nothing would replace an earlier result.
@@ -231,6 +233,17 @@ impl Repeats {
         }
     }
 
+    /// If a bulk transfer's copy is late too, their server is more likely overloaded than both are lost, and more copies
+    /// would keep it so. Each then waits twice as long as all before it, and is a probe, until some copy does get through.
+    fn may_copy_again(&mut self, flight: &Flight, pending: usize, now: Instant) -> bool {
+        let Flight { request, first_sent, last_sent, .. } = *flight;
+        if request.class < Class::Bulk || pending < 2 || self.copy_won_at > last_sent {
+            return true;
+        }
+        now - last_sent >= (2 * (last_sent - first_sent)).min(LONGEST_WAIT)
+            && self.may_probe(&request, LONGEST_WAIT, now)
+    }
+
     /// The second half of the budget is kept for urgent requests.
     fn buy(&mut self, Flight { request, paid, .. }: &mut Flight) -> bool {
         let price = PRICE * (1 + request.bytes / (2 * SMALL_BYTES)).min(8);
@@ -243,8 +256,11 @@ impl Repeats {
 
     /// For a repeat that was answered promptly. A transfer also gives back its class's turn to probe, since its answer
     /// says nothing of larger ones that were lost with it.
-    pub fn refund(&mut self, Flight { request, paid, .. }: &Flight) {
+    pub fn refund(&mut self, Flight { request, paid, .. }: &Flight, now: Instant) {
         self.debt = self.debt.saturating_sub(*paid);
+        if request.is_transfer() {
+            self.copy_won_at = now;
+        }
         if request.is_transfer() || is_bulky(request) {
             self.probed_at.remove(&(request.class, request.kind()));
         }

@@ -117,6 +117,7 @@ impl State {
         self.repeats.note_answer(request, sent, is_prompt, now);
         self.writing_since.take_if(|_| kind.direction == Direction::Write);
         self.rate.note(false, now);
+        self.admission.connections.is_room_owed &= !request.class.is_urgent();
         // More connections would not shorten the queue for a slow server.
         if request.class == Class::Takeover && !flight.is_suspect {
             self.admission.connections.note_takeover(flight.queued, now);
@@ -141,7 +142,7 @@ impl State {
             self.refused_hedges.0 = 0;
         }
         if is_prompt && sent > flight.first_sent {
-            self.repeats.refund(flight);
+            self.repeats.refund(flight, now);
         }
         if std::mem::take(&mut flight.is_timed) && kind.is_transfer {
             self.timing.note_pace(request, took, true);
@@ -199,6 +200,7 @@ impl State {
         // A connection that ends sooner than any request is served was turned away.
         if matches!(fault, Fault::Disconnected(_)) && now - sent <= self.timing.baseline {
             self.admission.connections.note_refusal(self.admission.in_flight(), now);
+            self.admission.connections.is_room_owed |= flight.request.class.is_urgent();
         }
         self.counts.throttled += u64::from(is_refused);
         self.counts.failed += u64::from(!is_refused);

@@ -213,7 +213,10 @@ impl Client {
             let pause = match asked {
                 Ok(reply) => return Ok(reply),
                 Err(Refusal::Canceled) => break,
-                Err(refusal) => tries.pause_after(&refusal, &task, host.now()).ok_or(refusal)?,
+                Err(refusal) => {
+                    tries.is_in_a_restart = self.node.current().pacing.is_restart_under_way();
+                    tries.pause_after(&refusal, &task, host.now()).ok_or(refusal)?
+                }
             };
             if cancel.initialized() {
                 break;

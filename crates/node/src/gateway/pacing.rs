@@ -98,6 +98,11 @@ impl Pacing {
         self.host.now() - self.joined_at < 2 * LONGEST_OUTAGE && self.state.lock().is_mass_restart
     }
 
+    /// Whether nodes are still joining, or databases queueing to be opened. No refusal then spares a healthy one.
+    pub fn is_restart_under_way(&self) -> bool {
+        self.may_apply() && self.host.now() < self.state.lock().applies_until.max(self.joined_at + SETTLES_IN)
+    }
+
     /// Runs a transaction of the platform's. A refusal is never held back.
     pub async fn pace<T, E>(
         &self,

@@ -2,6 +2,7 @@
 //!
 //! A request has one [`Deadline`]. Each cause of a refusal is worth some share of that,
 //! and after it the client hears 40001. A slow refusal fills the client's pool, so one that is sure to recur is worth none.
+//! But while every node [restarts](super::pacing) the pool is full anyway, and a refusal would double its client's wait.
 
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ const PAUSE_MILLIS: [u64; 2] = [2, 50];
 
 pub struct Tries {
     pub deadline: Deadline,
+    pub is_in_a_restart: bool,
     /// When it was first sent.
     began: Instant,
     pause_millis: u64,
@@ -28,7 +30,7 @@ pub struct Tries {
 
 impl Tries {
     pub fn new(deadline: Deadline, began: Instant) -> Self {
-        Self { deadline, began, pause_millis: 0, losses: 0, last_cause: None }
+        Self { deadline, is_in_a_restart: false, began, pause_millis: 0, losses: 0, last_cause: None }
     }
 
     /// `None` if the client should hear the refusal.
@@ -64,6 +66,10 @@ impl Tries {
             // Its pinned version has gone.
             (Rewound, Task::Step { footing: Footing::Pinned | Footing::Overlay, .. }) => Duration::ZERO,
             (LockBusy, _) => LOCK_PATIENCE,
+            (
+                BucketSlow | Rewound | Moving | Unreachable | Silent | Overloaded,
+                Task::Run(..) | Task::Coordinate(..),
+            ) if self.is_in_a_restart => LOCK_PATIENCE,
             // A transaction across shards is aborted as soon as one log is late, to spare the other shards. Its client
             // need not hear of a stall that is over by now.
             (BucketSlow, Task::Coordinate(..)) => LOCK_PATIENCE / 2,

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class, envelope::Corrupt};
 use futures::{StreamExt, stream};
-use host::{Host, Instant, Map};
+use host::{Host, Instant, Map, TICK};
 use parking_lot::{Mutex, RwLock};
 use protocol::{
     Arrival, Clock, Directory, Epoch, GroupId, IncarnationId, Lease, Log, Members, ShardId, Succession,
@@ -138,7 +138,17 @@ impl Groups {
                 attempts.read_ahead = Some(found);
             }
         };
-        stream::iter(groups).for_each_concurrent(READS_AHEAD, read).await;
+        // These would then queue behind the takeovers, which read the same directories for themselves.
+        let is_wasted = async {
+            while !bucket.do_takeovers_lack_connections() {
+                self.host.sleep(TICK).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = is_wasted => {}
+            () = stream::iter(groups).for_each_concurrent(READS_AHEAD, read) => {}
+        }
     }
 
     /// The lease that would follow the directory that a listing has shown. `None` if its holder may be alive, or anything
