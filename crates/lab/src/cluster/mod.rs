@@ -102,18 +102,20 @@ impl Node {
     /// Kills it if need be, starts it again on the same addresses, and waits until it is ready.
     pub async fn restart(&self, cache: Cache) -> anyhow::Result<()> {
         self.kill().await;
-        if cache == Cache::Empty {
-            self.wipe().await?;
+        if cache == Cache::Empty && self.cache_dir.exists() {
+            tokio::fs::remove_dir_all(&self.cache_dir).await?;
         }
         self.respawn().await?;
         self.ready().await
     }
 
-    /// Kills it, and deletes its cache.
+    /// Kills it, and moves its cache aside to be deleted in the background.
     pub async fn wipe(&self) -> anyhow::Result<()> {
         self.kill().await;
         if self.cache_dir.exists() {
-            tokio::fs::remove_dir_all(&self.cache_dir).await?;
+            let aside = self.cache_dir.with_extension(format!("{:x}", rand::random::<u64>()));
+            tokio::fs::rename(&self.cache_dir, &aside).await?;
+            tokio::spawn(tokio::fs::remove_dir_all(aside));
         }
         Ok(())
     }

@@ -109,10 +109,8 @@ impl Fleet {
 
     async fn restart(&self, bench: &Bench, findings: &mut Findings) -> Result<()> {
         let cluster = bench.cluster().context("it started one")?;
-        let killed_at = Instant::now();
-        try_join_all(cluster.nodes().iter().map(|node| node.wipe())).await?;
-        findings.note("killing the nodes, and emptying their disks", killed_at.elapsed().as_secs_f64(), "s");
         let (before, began) = (census(cluster).await?, Instant::now());
+        try_join_all(cluster.nodes().iter().map(|node| node.wipe())).await?;
         site::restart_all_empty(cluster).await?;
         let pool = site::connect(cluster, self.askers).await?;
         findings.note("from a restart until all have connected", began.elapsed().as_secs_f64(), "s");
