@@ -197,15 +197,13 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [Readers that write elsewhere halve a writer's commits](bug-readers-halve-a-writers-commits.md) | open |
 | ownership | [A damaged batch or segment of a dead node kept all its databases out](bug-a-damaged-batch-stopped-every-database.md) | open |
 | ownership | [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md) | open |
+| failover | [A part of the bucket answers nobody](bug-a-part-of-the-bucket-answers-nobody.md) | open |
 | failover | [Healthy nodes are replaced, and storms only count it](bug-healthy-nodes-are-replaced.md) | open |
-| failover | [One slow link stops payments](bug-one-slow-link-stops-payments.md) | open |
 | failover | [Waits that miss their bars on a busy host](bug-waits-on-a-busy-host.md) | open |
 | failover | [Restarts on a narrow bucket, and on one partition](restarts-on-a-narrow-bucket.md) | open |
-| bucket | [Copies of uploads keep one server of the bucket overloaded](bug-copies-of-uploads-keep-a-server-overloaded.md) | open |
 | storage | [A COPY of scattered keys outgrows its node](bug-a-spilling-copy-kept-unchanged-pages.md) | open |
 | storage | [A tiny node outgrows its memory](bug-a-tiny-node-outgrows-its-memory.md) | open |
 | storage | [Four cases that the fixes for damage and erasure left](bug-what-damage-and-size-still-keep.md) | open |
-| history | [The clock stops while the bucket refuses every LIST](bug-the-clock-stops-while-listings-fail.md) | open |
 | history | [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md) | open |
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
 | sql | [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md) | open |
@@ -276,6 +274,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [A node whose large uploads were lost kept its database out for minutes](bug-lost-large-uploads-keep-a-database-out.md) | fixed |
 | failover | [Nobody removed a dead node's mark](bug-nobody-removed-a-dead-nodes-mark.md) | fixed |
 | failover | [One node behind a firewall, or with a racing clock, fenced all the others](bug-one-node-fences-all-the-others.md) | fixed |
+| failover | [One slow link stopped payments](bug-one-slow-link-stops-payments.md) | fixed |
 | failover | [When one of two nodes could not dial the other, often neither gave way](bug-one-way-cut-of-two-nodes.md) | fixed |
 | failover | [One overloaded server of the bucket cost healthy nodes their leases](bug-overloaded-bucket-costs-leases.md) | fixed |
 | failover | [A node that ran for a moment now and then kept its databases](bug-stuttering-node-keeps-its-databases.md) | fixed |
@@ -288,6 +287,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | bucket | [A lost upload was not repeated for 19 s, though the link had become wide again](bug-a-lost-upload-waited-on-a-wide-link.md) | fixed |
 | bucket | [An old sounding of the link holds back a lost upload](bug-an-old-sounding-holds-back-a-lost-upload.md) | fixed |
 | bucket | [A bucket without order was accepted, and a wrong setting was called unreachable](bug-an-unsound-bucket-was-accepted.md) | fixed |
+| bucket | [Copies of uploads kept one server of the bucket overloaded](bug-copies-of-uploads-keep-a-server-overloaded.md) | fixed |
 | bucket | [Delete markers stopped recovery](bug-delete-markers-stopped-recovery.md) | fixed |
 | bucket | [A listing that failed with status 200 was taken for an empty folder](bug-failed-listing-erases-a-database.md) | fixed |
 | bucket | [On a narrow link, loads never ended](bug-loads-never-end-on-a-narrow-link.md) | fixed |
@@ -342,6 +342,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [Pages that were staged for a name that never committed stayed for ever](bug-pages-of-a-name-that-never-committed-stayed.md) | fixed |
 | history | [A sequence's past changed when its database changed owner](bug-past-of-a-sequence-changes.md) | fixed |
 | history | [A large transaction's rows had positions before the last one's end](bug-positions-of-two-transactions-overlapped.md) | fixed |
+| history | [The clock stopped while the bucket refused every LIST](bug-the-clock-stops-while-listings-fail.md) | fixed |
 | history | [The feed missed partitions, and a renamed backlog, from before an upgrade was finished](bug-the-feed-misses-partitions-during-an-upgrade.md) | fixed |
 | history | [The feed waited without a bound](bug-the-feed-waited-without-a-bound.md) | fixed |
 | history | [The fleet's feed was silent about a copy, a drop and a narrowed publication](bug-the-fleets-feed-is-silent-about-three-things.md) | fixed |
@@ -560,6 +561,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | Area | Entry | Status |
 |---|---|---|
 | committing | [An attack on the new core](attacking-the-core.md) | done |
+| failover | [Outages that single runs have shown](outages-that-runs-have-shown.md) | done |
 | failover | [A second reading of the quicker seals](second-reading-the-quicker-seals.md) | done |
 | failover | [Looking for the half-speed restart in the simulator](the-slow-restart-in-the-simulator.md) | done |
 | sql | [A second look at SQL answers](a-second-look-at-answers.md) | done |

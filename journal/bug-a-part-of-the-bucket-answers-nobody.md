@@ -1,0 +1,30 @@
+# A part of the bucket answers nobody
+
+Kind: bug. Area: failover. Status: open.
+
+**Found by** a review of the guarantees, by a model. Three exceptions to the 30 s had no test. They now have, in `sim/tests/unbounded.rs`.
+
+## A log
+
+While every request about a node's log fails, its databases are refused. In the test they are back within 20 s of the server's return, with nothing lost.
+
+**If the owner has died, nothing can be done with one copy of the log.** Take two runs that differ only in whether it acknowledged one more commit. That commit is in its log and nowhere else, so a successor sees the same in both, and any answer is wrong in one.
+The cure is to store each batch under two prefixes before acknowledging it. That doubles a commit's PUTs, and a bucket does not say which prefixes share a server.
+
+**If the owner lives,** it has the state, and could store snapshots elsewhere. But its unanswered batches may have landed, with prepares in them, so a handover waits for the log to settle. A handover that disowns them is not built.
+
+The test is `known_bug_a_log_on_a_dead_server_keeps_its_databases_out`.
+
+## The heartbeats
+
+While every request under `nodes/` fails, survivors take a dead node's databases over, but no node can join. So a restart of every node lasts as long as the fault.
+
+Joining cannot skip that folder. A node that peers cannot list passes for gone, and one that has not listed the time marks could stamp a write within a moment that a client has been told.
+A second folder would be a change of format, in which every join and every `now()` needs both or a majority of three. It is not built.
+
+The test is `known_bug_no_node_joins_while_heartbeats_are_refused`.
+
+## A swamped owner
+
+A node that its own work makes late is not replaced, since the work would swamp its successor. Its clients are bounded by their requests' deadline.
+With a twelfth of its time left, each of 120 readers had every reply within 5 s, and none was refused for 20 s: `a_swamped_owner_answers_or_refuses_within_five_seconds`. That needed no change, and has not been tried on real processes.
