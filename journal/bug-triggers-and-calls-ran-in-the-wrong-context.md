@@ -17,3 +17,5 @@ An independent test of the fix, run by a model, found two places where waiting w
 So a member waits only if no reader joins it and nothing upserts. In a join, PostgreSQL's choice follows its plan, and we always run it.
 
 **Test.** `answers/cases/turns.sql`.
+
+A later independent test, run by a model, got 40001 for ever from a cascade into another role's table. The engine asked for that owner, and the session looked up only the owners of views and functions. `Rights::lending` now lists such tables.

@@ -115,9 +115,11 @@ impl Rights {
         views.map(Relation::id).chain(functions.map(|it| it.id))
     }
 
-    /// The roles whose rights a view or a function may use.
+    /// The roles whose rights a view or a function may use, or a trigger that a foreign key's action fires.
     pub fn lenders(&self, catalog: &Catalog) -> BTreeSet<RoleKey> {
-        Self::lending(catalog).map(|id| self.owner(id).key()).collect()
+        let has_triggers = |table| catalog.downwards(table).iter().any(|it| !it.triggers.is_empty());
+        let tables = catalog.tables.iter().filter(|it| !it.foreign_keys.is_empty() && has_triggers(it));
+        Self::lending(catalog).chain(tables.map(|it| it.id)).map(|id| self.owner(id).key()).collect()
     }
 
     pub fn owner(&self, object: Id) -> &Actor {

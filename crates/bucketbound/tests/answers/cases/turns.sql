@@ -172,3 +172,11 @@ CREATE FUNCTION next_batch() RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN RETUR
 ALTER TABLE orders ALTER batch SET DEFAULT next_batch()
 COPY orders (id) FROM STDIN \data 1|2|3|
 SELECT * FROM orders ORDER BY id
+
+## a cascade fires the trigger of a role that owns nothing but tables (connected to it)
+CREATE ROLE cascading_owner; CREATE TABLE payers (id int PRIMARY KEY); CREATE TABLE bills (payer int REFERENCES payers ON DELETE SET NULL, who text)
+CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.who := current_user; RETURN NEW; END'
+CREATE TRIGGER stamp BEFORE UPDATE ON bills FOR EACH ROW EXECUTE FUNCTION stamp()
+ALTER TABLE bills OWNER TO cascading_owner; INSERT INTO payers VALUES (1); INSERT INTO bills VALUES (1)
+DELETE FROM payers
+TABLE bills
