@@ -214,6 +214,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
 | security | [The audit log lost lines if a node died, or nobody read it](bug-the-audit-log-lost-lines.md) | open |
+| operations | [`import` judges checks again](bug-import-judges-checks-again.md) | open |
 | operations | [Small faults of the tools and connectors](bug-small-faults-of-the-tools-and-connectors.md) | open |
 
 ## Fixed bugs
@@ -324,6 +325,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [A quiet merchant's slot was lost under a consumer that had every change](bug-a-quiet-merchants-slot-was-lost.md) | fixed |
 | history | [A renamed publication's subscriber skipped changes](bug-a-renamed-publication-skipped-changes.md) | fixed |
 | history | [A slot outlived its database](bug-a-slot-outlived-its-database.md) | fixed |
+| history | [A slot stayed active for an idle session](bug-a-slot-stayed-active-for-an-idle-session.md) | fixed |
 | history | [A stream never stored its position again once its node had been replaced](bug-a-stream-never-stored-its-position-again.md) | fixed |
 | history | [A stream's read stood still while it waited for something else](bug-a-streams-read-stood-still.md) | fixed |
 | history | [A transaction that could not move read behind the position that it was told](bug-a-transaction-that-cannot-move-reads-behind-its-position.md) | fixed |
@@ -358,6 +360,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A deferred foreign key locked its parent early](bug-a-deferred-key-locked-its-parent-early.md) | fixed |
 | sql | [A deferred trigger missed a later SET](bug-a-deferred-trigger-misses-a-later-setting.md) | fixed |
 | sql | [From `postgres`, asyncpg's lookup of an array's type was refused](bug-a-drivers-lookup-of-types-was-refused.md) | fixed |
+| sql | [A dump emptied the fleet's publication](bug-a-dump-emptied-the-fleets-publication.md) | fixed |
 | sql | [A constant that fails did not stop a write, if it was in a subquery](bug-a-failing-constant-did-not-stop-a-write.md) | fixed |
 | sql | [A subquery gave a row although its HAVING was false](bug-a-false-having-gave-a-row.md) | fixed |
 | sql | [An aggregate with FILTER left out rows of a frame that began after its row](bug-a-filtered-window-left-out-rows.md) | fixed |
@@ -533,6 +536,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [`migrate` exited with 0 although a database lacked a file](bug-migrate-misses-a-replaced-database.md) | fixed |
 | operations | [`migrate` ran the Down half of a file](bug-migrate-ran-the-down-half.md) | fixed |
 | operations | [`migrate` refused a folder that 0.1.0 had applied](bug-migrate-refused-an-applied-folder.md) | fixed |
+| operations | [Nodes of 0.1.0 and later ones stopped each other](bug-nodes-of-two-builds-stopped-each-other.md) | fixed |
 | operations | [`migrate` and `query` did not wait for a cluster that was away when they started](bug-patience-began-after-the-first-login.md) | fixed |
 | operations | [`query` read another table than the statement meant in its database](bug-query-reads-another-table.md) | fixed |
 | operations | [pg_stat_statements dropped most calls](bug-statement-counts-were-short.md) | fixed |

@@ -32,7 +32,11 @@ impl Corrupt {
 }
 
 pub fn wrap<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    seal(&lz4_flex::block::compress_prepend_size(&serialize(value)))
+    wrap_in(format::active(), value)
+}
+
+pub fn wrap_in<T: Serialize + ?Sized>(format: u8, value: &T) -> Bytes {
+    seal_in(format, &lz4_flex::block::compress_prepend_size(&serialize(value)))
 }
 
 /// A quarter to a third smaller than [`wrap`], in about three times as long. It is for what every takeover

@@ -232,7 +232,7 @@ impl Args {
 /// If it holds a backup, that becomes the cluster.
 async fn adopt(host: &Host, location: &Location, bucket: &Bucket) -> anyhow::Result<ClusterKey> {
     location.probe(host, bucket).await?;
-    refuse_a_lost_key(host, bucket).await?;
+    tokio::join!(refuse_a_lost_key(host, bucket), protocol::await_conversion_allowed(host, bucket)).0?;
     let target = Target::new(host, bucket);
     let (format, key, backup) =
         tokio::join!(bucket.adopt_format(), ClusterKey::adopt(bucket), target.prepare_to_serve());

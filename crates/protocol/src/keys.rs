@@ -108,7 +108,7 @@ pub(crate) fn mark(node: IncarnationId, kind: &str) -> String {
     format!("{NODES}{node}-{kind}")
 }
 
-pub(crate) fn heartbeat(of: IncarnationId, node: NodeId, address: &str) -> String {
+pub fn heartbeat(of: IncarnationId, node: NodeId, address: &str) -> String {
     mark(of, &format!("at-{node}-{}", escape(address)))
 }
 

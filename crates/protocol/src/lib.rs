@@ -48,7 +48,7 @@ pub use names::{
 };
 pub use ownership::{
     Arrival, Chores, Directory, HeadStart, Lease, Opened, Rebuild, Rebuilt, Record, Recovered, Snapshots,
-    Succession, all_groups, convert, found_groups, groups_in,
+    Succession, all_groups, await_conversion_allowed, convert, found_groups, groups_in,
 };
 pub use recovery::{LogRecovery, Preview, RecoveryPeers, SealedLog};
 pub use retention::{Following, Policy, Retention};

@@ -420,6 +420,7 @@ impl<'a> Transaction<'a> {
             same if *same == context.settings => context.env.zone.clone(),
             Some(settings) => Zone::named(&settings.time_zone)?,
         };
+        context.is_read_only = statement.read_only;
         let seed = u128::from(statement.seed) << 64 | u128::from(statement.now as u64);
         let earlier = std::mem::replace(&mut context.env, Env::new(statement.now, zone, seed));
         context.env.clock = earlier.clock;

@@ -5,6 +5,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod earlier_nodes;
 mod rights;
 mod sample;
 #[allow(dead_code, reason = "the operator's tests use the rest")]

@@ -385,3 +385,14 @@ async fn no_half_is_applied_of_a_payment_that_misses_a_row() -> Result<()> {
     assert_eq!(both.here("m1", "SELECT count(*) FROM entries").await?, "0");
     Ok(())
 }
+
+#[tokio::test]
+#[should_panic(expected = "violates check constraint")]
+async fn known_bug_a_follower_stops_at_a_check_that_the_source_has_passed() {
+    let both = Move::start().await.unwrap();
+    let table = "CREATE SCHEMA m1 CREATE TABLE t (id int PRIMARY KEY, due timestamptz CHECK (due >= now()))";
+    both.there(table).await.unwrap();
+    let run = both.follow(FOLLOW).await;
+    both.there("INSERT INTO m1.t VALUES (1, now())").await.unwrap();
+    cut_over(run).await.exits(0);
+}

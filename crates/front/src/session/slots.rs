@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 use futures::FutureExt;
 use host::TICK;
 use sql::{
-    ALWAYS_THERE, DatabaseId, Privileges,
+    ALWAYS_THERE, DatabaseId, Privileges, SessionState,
     feed::{ListedSlot, Lsn, SlotCall, Slots},
     scan::Query,
 };
@@ -26,6 +26,8 @@ const MAX_SLOTS: usize = 100;
 /// A session whose consumer has just hung up needs a commit to let go of its slot.
 const WAIT_FOR_HOLDER: Duration = Duration::from_secs(2);
 
+/// A holder that has been between statements for longer has failed to store that it let go.
+const LET_GO_WITHIN: Duration = Duration::from_secs(5);
 /// The `application_name` of the connection on which it takes snapshots.
 const DEBEZIUM: &str = "Debezium General";
 
@@ -75,13 +77,19 @@ impl<B: Backend> Session<'_, B> {
         self.check_feed_access(identity).await.map(|()| identity)
     }
 
-    /// The sessions that are alive among the slots' holders, and whether every node has had its say.
+    /// The sessions that may be using their slots, and whether every node has had its say.
     async fn living_holders(&mut self, slots: &[Slot]) -> (BTreeSet<u32>, bool) {
         if slots.iter().all(|slot| slot.listed.process.is_none_or(|holder| holder == self.seat.process)) {
             return ([self.seat.process].into(), true);
         }
         let reports = self.front.inquire(&mut self.backend, Inquiry::List { role: None }).await;
         let sessions = reports.iter().flatten().flat_map(|report| &report.sessions);
+        let left_before = self.now() - LET_GO_WITHIN.as_micros() as i64;
+        let has_temporary =
+            |process| slots.iter().any(|it| it.listed.is_temporary && it.listed.process == Some(process));
+        let sessions = sessions.filter(|it| {
+            it.state == SessionState::Active || it.state_changed > left_before || has_temporary(it.process)
+        });
         (sessions.map(|session| session.process).collect(), reports.iter().all(Option::is_some))
     }
 

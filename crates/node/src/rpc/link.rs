@@ -400,7 +400,8 @@ impl Link {
         match self.converse(peers, peer, stream, path).await {
             Ok(()) => return Err("another incarnation answers at its address"),
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                tracing::warn!(address, %error, "refusing a peer")
+                tracing::warn!(address, %error, "refusing a peer");
+                peers.host.timeout(HANG_UP_AFTER, peers.members.check_build(peer)).await;
             }
             Err(error) => tracing::debug!(address, %error, "lost a peer connection"),
         }

@@ -62,6 +62,8 @@ struct Watched {
     gone: bool,
     /// Whether the bucket holds a mark that says that the node is gone.
     announced: bool,
+    /// See [`Members::check_build`].
+    is_outdated: bool,
 }
 
 impl Watched {
@@ -83,6 +85,7 @@ impl Watched {
             met_at: 0,
             gone: false,
             announced: false,
+            is_outdated: false,
         }
     }
 
@@ -267,6 +270,19 @@ impl Members {
         watched.met_at = met_at;
         watched.hear(beat);
         self.publish(&state);
+    }
+
+    /// For a peer that speaks nothing we know. One of a build from before groups may have been paused through the conversion.
+    /// It can serve nothing, and would only come back if it were given up. So it is left off the roster until it has stopped.
+    pub async fn check_build(&self, node: IncarnationId) {
+        let Some(member) = self.roster().live.get(&node).cloned() else { return };
+        let heartbeat = self.bucket.get(&keys::heartbeat(node, member.node, &member.address)).await;
+        if heartbeat.is_some_and(|it| envelope::is_intact(&it) && envelope::is_outdated(&it)) {
+            tracing::warn!(%node, address = %member.address, "a node of an earlier version is running, and is ignored: stop it");
+            let mut state = self.state.lock();
+            state.watched.entry(node).and_modify(|it| it.is_outdated = true);
+            self.publish(&state);
+        }
     }
 
     /// Declares a node gone without waiting for its heartbeat to expire. This is final: the node must start
@@ -471,8 +487,11 @@ impl Members {
 
     fn publish(&self, state: &State) {
         let (gone, live): (Vec<_>, Vec<_>) = state.watched.iter().partition(|(_, watched)| watched.gone);
-        let live: BTreeMap<_, _> =
-            live.into_iter().map(|(&node, watched)| (node, watched.member.clone())).collect();
+        let live: BTreeMap<_, _> = live
+            .into_iter()
+            .filter(|(_, it)| !it.is_outdated)
+            .map(|(&node, watched)| (node, watched.member.clone()))
+            .collect();
         assert!(
             gone.iter().all(|(node, _)| **node != self.log.writer()),
             "a node that is gone ends its log instead"

@@ -26,6 +26,13 @@ const AT_ONCE: usize = 512;
 /// Earlier builds store a heartbeat every 4 s.
 const LONGEST_BEAT: Duration = Duration::from_secs(6);
 
+/// Comes before the format is raised, since that keeps a node of an earlier build from starting again.
+pub async fn await_conversion_allowed(host: &Host, bucket: &Bucket) {
+    if bucket.get(keys::GROUPS_FOUNDED).await.is_none() {
+        outwait_earlier_builds(host, bucket).await;
+    }
+}
+
 /// Converts a bucket of format 9 to 11. It costs one GET once that has been done.
 pub async fn convert(host: &Host, bucket: &Bucket) {
     if bucket.get(keys::GROUPS_FOUNDED).await.is_some() {

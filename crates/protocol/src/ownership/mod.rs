@@ -34,7 +34,7 @@ mod rebuild;
 mod record;
 mod succession;
 
-pub use conversion::{convert, found_groups};
+pub use conversion::{await_conversion_allowed, convert, found_groups};
 pub use directory::{Arrival, Directory, Lease, all_groups, groups_in};
 pub use rebuild::{HeadStart, Opened, Rebuild, Rebuilt, Recovered, Snapshots};
 pub use record::{Chores, Record};

@@ -415,3 +415,38 @@ fn a_stream_that_can_read_nothing_says_so() {
         });
     }
 }
+
+#[test]
+fn a_slot_is_free_once_its_holder_is_idle_though_that_could_not_say_so() {
+    on_one_node(100 * SECOND, async |cluster| {
+        let shop = async |sql: &str| ask_as(cluster, "postgres", "shop", sql).await;
+        assert_eq!([ask(cluster, PUBLISH).await, shop(CREATE).await], ["", "slot"]);
+        let mut holder = consume(cluster, "postgres", "shop").await;
+        cluster.sleep(20 * SECOND).await;
+        assert_eq!(shop(INSERTS).await, "55006");
+        let outage = cluster.bucket.impairments.add(Default::default(), sim::Effect::Lose);
+        while holder.next().await.is_ok() {
+            holder.confirm(0).await.unwrap();
+        }
+        drop(outage);
+        cluster.sleep(30 * SECOND).await;
+        assert_eq!(ask(cluster, PAY).await, "");
+        assert_eq!(ask(cluster, "SELECT state FROM pg_stat_activity WHERE datname = 'shop'").await, "idle");
+        assert_eq!([shop("SELECT active FROM pg_replication_slots").await, shop(INSERTS).await], ["f", "1"]);
+    });
+}
+
+#[test]
+fn a_dump_has_no_publication_of_the_fleet() {
+    on_one_node(100 * SECOND, async |cluster| {
+        let both =
+            "CREATE PUBLICATION own; CREATE PUBLICATION fleet FOR TABLE balance WITH (databases = '*')";
+        assert_eq!(ask(cluster, both).await, "");
+        for (mode, listed) in [("ONLY", "own"), ("WRITE", "own fleet")] {
+            let list = format!(
+                "SET search_path = ''; BEGIN READ {mode}; SELECT pubname FROM pg_catalog.pg_publication"
+            );
+            assert_eq!(ask_as(cluster, "postgres", "postgres", &list).await, listed);
+        }
+    });
+}

@@ -27,6 +27,7 @@ pub struct Context {
     pub database: String,
     /// Whether there is no such database, and the statement runs on an empty stand-in.
     pub is_missing: bool,
+    pub is_read_only: bool,
     pub naming: Naming,
     pub sender: crate::asking::Sender,
     /// Whether the statement writes, or draws from a sequence.

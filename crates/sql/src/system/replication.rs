@@ -30,7 +30,15 @@ pub const TABLES: &[Table] = &[
                 row![oid: it.id, pubname: &it.name, puballtables: it.has_all_tables,
                     pubinsert: inserts, pubupdate: updates, pubdelete: deletes, pubtruncate: truncates]
             };
-            context.catalog.publications.iter().map(of).collect()
+            // pg_dump would write one of the fleet without its databases, and once restored that would send nothing.
+            let is_dumped = context.is_read_only && context.search_path().is_empty();
+            context
+                .catalog
+                .publications
+                .iter()
+                .filter(|it| !(is_dumped && it.is_of_fleet()))
+                .map(of)
+                .collect()
         },
     },
     Table {
