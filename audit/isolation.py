@@ -14,6 +14,7 @@ import tempfile
 import time
 from datetime import datetime
 from pathlib import Path
+from typing import Any
 
 import psycopg
 
@@ -241,7 +242,7 @@ def told(result, own):
     rows = [[result.get_value(r, c) for c in range(result.nfields)] for r in range(result.ntuples)]
     rows = [["its own" if is_own(name, value, own) else value for name, value in zip(columns, row)] for row in rows]
     if b"xact_commit" in columns:
-        # The totals of its own database grow with its own attempts. Any other row is kept whole.
+        # The totals of its own database grow with its own attempts, so `totals` compares them apart.
         for row in (row for row in rows if row[columns.index(b"datname")] == b"mine"):
             row[:] = ["its own" if name.startswith(TOTALS) else value for name, value in zip(columns, row)]
     return [result.status, result.command_status, columns, rows, result.error_message]
@@ -283,18 +284,33 @@ def simply(sql):
     return lambda pq: [pq.exec_(sql.encode())]
 
 
+def totals(mill: dict[str, Any]) -> list[tuple[Any, ...]]:
+    """Read from `postgres`, so that the reading adds nothing to them."""
+    with psycopg.connect(**(mill | {"dbname": "postgres"}), autocommit=True) as connection:
+        # A session that has hung up is counted until its node notices.
+        for _ in range(300):
+            if connection.execute("SELECT sum(numbackends) FROM pg_stat_database").fetchone() == (0,):
+                break
+            time.sleep(0.1)
+        rows = connection.execute("SELECT * FROM pg_stat_database ORDER BY datname").fetchall()
+    assert any("mine" in row for row in rows), "the role has no totals to compare"
+    return rows
+
+
 def compare(port, grant):
     admin = {"host": "127.0.0.1", "port": port, "user": "postgres", "password": "admin"}
     mill = admin | {"port": port + 1, "user": "mill", "password": "flour", "dbname": "mine"}
     with psycopg.connect(**admin, autocommit=True) as connection:
         connection.execute(f"CREATE DATABASE other; CREATE USER neighbour; {MINE}; {grant}")
+        attempt(mill, simply("TABLE own"))
+        before = totals(mill)
         with psycopg.connect(**admin, dbname="other", autocommit=True) as neighbour:
             for sql in OTHER:
                 neighbour.execute(sql)
-            present = attack(mill)
+            present = {"its totals": totals(mill)} | attack(mill)
         left = connection.execute("SELECT *, nextval('other.secrets_id_seq') FROM other.secrets").fetchall()
         connection.execute(f"DROP DATABASE other; DROP ROLE neighbour; DROP DATABASE mine; DROP ROLE mill; {MINE}")
-        absent = attack(mill)
+        absent = {"its totals": before} | attack(mill)
     leaks = [
         f"{route}\n  exists: {heard}\n  absent: {absent[route]}"
         for route, heard in present.items()

@@ -211,7 +211,10 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [Small differences that give no error](bug-small-differences-that-give-no-error.md) | open |
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
 | sessions | [An advisory key cannot be taken in both ways](bug-an-advisory-key-is-taken-in-two-ways.md) | open |
+| sessions | [An application's setting is NULL once it is undone](bug-an-undone-setting-was-null.md) | open |
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
+| security | [A definer function's cursor is read as its owner](bug-a-definers-cursor-is-read-as-its-owner.md) | open |
+| security | [DROP ROLE orphans objects, privileges and policies](bug-drop-role-orphaned-objects.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
 | security | [The audit log lost lines if a node died, or nobody read it](bug-the-audit-log-lost-lines.md) | open |
 | operations | [`import` judges checks again](bug-import-judges-checks-again.md) | open |
@@ -499,11 +502,13 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [A role paid for the platform's work on a database of its name](bug-a-role-paid-for-a-database-of-its-name.md) | fixed |
 | security | [An open session kept a revoked group](bug-a-session-kept-a-revoked-group.md) | fixed |
 | security | [A slot passed to a dropped role's namesake](bug-a-slot-passed-to-a-namesake.md) | fixed |
+| security | [A statement that read no table escaped its database's limits](bug-a-statement-without-tables-escaped-its-limits.md) | fixed |
 | security | [An export held temporary tables, and rows that never committed](bug-an-export-held-other-sessions-rows.md) | fixed |
 | security | [An imported trigger lent the importer's rights](bug-an-imported-trigger-lent-the-importers-rights.md) | fixed |
 | security | [Any definition gave its role every enum](bug-any-definition-took-every-type.md) | fixed |
 | security | [CONNECT was enough to hear every notification](bug-connect-was-enough-to-hear.md) | fixed |
 | security | [Definitions passed by the check of rights](bug-definitions-passed-by-the-check-of-rights.md) | fixed |
+| security | [DROP OWNED left a role its grant on the database](bug-drop-owned-left-the-grant.md) | fixed |
 | security | [Grants that 0.1.0 took began to fail](bug-grants-of-the-first-release-failed.md) | fixed |
 | security | [`import` bound names in `public` to the merchant's own objects](bug-import-gave-names-in-public-to-the-merchant.md) | fixed |
 | security | [`import` refreshed a materialized view past row security](bug-import-refreshed-a-view-past-row-security.md) | fixed |
@@ -512,6 +517,8 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [Views and functions lent rights that nobody had given them](bug-objects-lent-rights-that-nobody-gave.md) | fixed |
 | security | [An open transaction paid too little for its pages](bug-open-transactions-paid-too-little.md) | fixed |
 | security | [Any session could read and change another's temporary tables](bug-others-temporary-tables.md) | fixed |
+| security | [A parent's owner altered another role's partition, and a superuser owned nothing](bug-owners-of-partitions-and-superusers.md) | fixed |
+| security | [Row security on one table closed the past of all](bug-row-security-closed-the-past-of-other-tables.md) | fixed |
 | security | [The platform's prepared statements were counted nowhere](bug-the-platforms-prepared-statements-were-unbounded.md) | fixed |
 | security | [The session judged some definitions, and logged only those](bug-the-session-judged-some-definitions.md) | fixed |
 | security | [Two roles could take every seat, the platform's too](bug-two-roles-took-every-seat.md) | fixed |
@@ -557,6 +564,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | testing | [The long storm missed a time limit on one fresh seed in 16,000](bug-the-long-storm-failed-on-fresh-seeds.md) | fixed |
 | testing | [The scene `backlog` left the honest load too little link to run at all](bug-the-scene-backlog-starved-its-own-load.md) | fixed |
 | testing | [The simulator was kinder than the promises](bug-the-simulator-was-kinder-than-the-promises.md) | fixed |
+| testing | [Two checks of rights had grown weaker](bug-two-checks-of-rights-had-grown-weaker.md) | fixed |
 | testing | [Two fixes hid two deliberate mistakes](bug-two-fixes-hid-two-mistakes.md) | fixed |
 | testing | [Two tests failed on the fixed build for mistakes of their own](bug-two-tests-misjudged-the-fixes.md) | fixed |
 

@@ -239,6 +239,11 @@ pub trait Backend: Send + 'static {
         Err(SqlError::unsupported("logical replication", "This backend keeps no changes."))
     }
 
+    /// Whether every node keeps views and functions from lending the past of a table that has row security.
+    fn guards_past(&self) -> bool {
+        true
+    }
+
     /// `None` if not every node leaves marks. A node then goes by [`Backend::is_in_touch`].
     fn revocations(&self) -> Option<Box<dyn crate::Revocations>> {
         None

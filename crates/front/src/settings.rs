@@ -235,6 +235,8 @@ pub struct Settings {
     pub lock_timeout: Option<std::num::NonZeroU32>,
     /// Those that it listens on, if any.
     pub channels: Option<crate::listener::Channels>,
+    /// The application's settings that the session has ever set, from the first. One whose value is undone is left empty.
+    ever_set: Option<Arc<Vec<String>>>,
     pub for_statements: Option<Arc<sql::Settings>>,
     /// Of those, since any change may copy them, and a savepoint or a pending statement may keep each copy.
     weight: Weight,
@@ -261,6 +263,7 @@ impl Settings {
             lock_timeout: None,
             reads: Reads::default(),
             as_of: None,
+            ever_set: None,
             for_statements: (user != ADMINISTRATOR)
                 .then(|| Arc::new(sql::Settings { user: user.into(), ..sql::Settings::default() })),
         }
@@ -386,12 +389,45 @@ impl Settings {
         }
         if name.contains('.') && !name.starts_with("bucketbound.") {
             Arc::make_mut(self.for_statements.get_or_insert_default()).set_own(name, &value);
+            self.note_set(name);
         }
         if name == "application_name" {
             self.application_name = Some(value[..value.floor_char_boundary(values::MAX_NAME_BYTES)].into());
         }
         Arc::make_mut(&mut self.values).insert(name, value);
         Ok(())
+    }
+
+    pub fn ever_set(&self) -> &[String] {
+        self.ever_set.as_deref().map_or(&[], Vec::as_slice)
+    }
+
+    fn note_set(&mut self, name: &str) {
+        /// Half of what may travel with a statement, so that RESET ALL always makes room.
+        const MAX_BYTES: usize = 2 << 10;
+        let names = self.ever_set();
+        if !names.iter().any(|it| it == name)
+            && names
+                .iter()
+                .map(String::as_str)
+                .chain([name])
+                .map(|it| 2 * size_of::<String>() + it.len())
+                .sum::<usize>()
+                <= MAX_BYTES
+        {
+            Arc::make_mut(self.ever_set.get_or_insert_default()).push(name.into());
+        }
+    }
+
+    /// For settings that take the place of `later` ones.
+    pub fn keep_names_of(&mut self, later: &Settings) {
+        for name in later.ever_set() {
+            if self.values.get(name).is_none() {
+                // Only the number of settings can be at fault, and a rollback cannot fail.
+                self.set(name, &[String::new()]).ok();
+            }
+        }
+        self.ever_set.clone_from(&later.ever_set);
     }
 
     /// A value for [`AS_OF`], read in the session's time zone. An empty one stands for the present.
@@ -580,7 +616,27 @@ impl Scoped {
 
     pub fn end_transaction(&mut self, committed: bool) {
         if !Arc::ptr_eq(&self.current, &self.after_rollback) {
-            *self = Self::new(if committed { &self.after_commit } else { &self.after_rollback });
+            self.go_back_to(Self::new(if committed { &self.after_commit } else { &self.after_rollback }));
+            self.after_rollback = self.current.clone();
+        }
+    }
+
+    pub fn go_back_to(&mut self, earlier: Self) {
+        let later = std::mem::replace(self, earlier).current;
+        if later.ever_set().len() > self.current.ever_set().len() {
+            let keep = |settings: &mut Settings| {
+                settings.keep_names_of(&later);
+                Ok(())
+            };
+            self.change(false, keep).ok();
+        }
+    }
+
+    /// The others were set by statements that the session ran ahead to, and that an error has since skipped.
+    pub fn keep_first_names(&mut self, count: usize) {
+        if self.current.ever_set().len() > count {
+            let first = self.current.ever_set()[..count].to_vec();
+            Arc::make_mut(&mut self.current).ever_set = Some(first.into());
         }
     }
 }

@@ -141,7 +141,13 @@ pub fn check(connection: &Connection, demands: &Demands, writes: bool) -> Result
     if let Some(need) = demands.needs.iter().find(|need| !is_met(need)) {
         return Err(denied(&context.catalog, if need.takes_owner { NOT_OWNER } else { DENIED }, need.object));
     }
-    match demands.row_rules.iter().find(|rule| rule.policies.is_some()) {
+    // In the past, a view or a function would pick a table's rows by what was true then, and so lend some that are now hidden.
+    let may_not_borrow = || {
+        let sender = context.running.as_ref().map_or_else(|| context.actor.clone(), |it| it.caller.actor());
+        !sender.bypasses_row_security() && !sender.owns_database()
+    };
+    let is_past = context.counters.is_past;
+    match demands.row_rules.iter().find(|rule| rule.policies.is_some() || is_past && may_not_borrow()) {
         Some(rule) if context.settings.as_ref().is_some_and(|it| it.wants_every_row) => fail!(
             INSUFFICIENT_PRIVILEGE,
             "query would be affected by row-level security policy for table \"{}\"",

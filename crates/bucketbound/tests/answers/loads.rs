@@ -1,15 +1,6 @@
 //! A lone COPY that is larger than its statement's memory.
 
-use crate::{pair::Servers, written::play};
-
-/// Panics with the first request that differs, so a mistake earlier in the script is not taken for the bug.
-async fn differs(script: &str) {
-    let servers = Servers::start().await.unwrap();
-    let (_, problems) = play(&servers, 0, &format!("(connected to it)\n{script}")).await.unwrap();
-    if let Some(first) = problems.first() {
-        panic!("{first:.400}");
-    }
-}
+use crate::written::differs;
 
 /// Of a kilobyte each.
 fn lines(count: usize) -> String {

@@ -10,6 +10,7 @@ mod generated;
 mod generator;
 mod keywords;
 mod known;
+mod known_bugs;
 mod loads;
 mod locking;
 mod names;

@@ -39,6 +39,15 @@ pub async fn play(servers: &Servers, number: u64, case: &str) -> Result<(usize, 
     Ok((lines.len(), problems))
 }
 
+/// Panics with the first request that differs, so a mistake earlier in the script is not taken for the bug.
+pub async fn differs(script: &str) {
+    let servers = Servers::start().await.unwrap();
+    let (_, problems) = play(&servers, 0, &format!("(connected to it)\n{script}")).await.unwrap();
+    if let Some(first) = problems.first() {
+        panic!("{first:.400}");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn written_cases_get_postgres_answers() -> Result<()> {
     let mut cases = Vec::new();

@@ -146,6 +146,47 @@ async fn a_reader_has_the_past_unless_there_is_row_security() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn row_security_closes_only_the_past_of_its_own_table() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (cluster, mut administrator) = platform(dir.path(), 2, &[]).await?;
+    let set_up =
+        "CREATE USER reader PASSWORD 'reader'; GRANT SELECT ON DATABASE m1 TO reader; SET search_path = m1;
+        INSERT INTO t VALUES ('open'); CREATE TABLE notes AS SELECT 'secret' AS a, true AS is_shown;
+        ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY shown ON notes USING (is_shown);
+        CREATE VIEW lent AS SELECT a FROM notes WHERE is_shown;
+        CREATE FUNCTION inlined() RETURNS text LANGUAGE sql STABLE AS 'SELECT a FROM lent';
+        CREATE FUNCTION lend() RETURNS text LANGUAGE plpgsql STABLE SECURITY DEFINER
+            AS 'BEGIN RETURN (SELECT a FROM notes WHERE is_shown); END'";
+    insist(&mut administrator, set_up).await?;
+    let (mut first, mut second) =
+        (log_in(&cluster, 0, "reader", "m1").await?, log_in(&cluster, 1, "reader", "m1").await?);
+    let routes = ["SELECT a FROM notes", "TABLE lent", "SELECT inlined()", "SELECT lend()"];
+    expect(&mut first, &routes.map(|route| (route, "secret"))).await;
+    let before = bookmark(&mut administrator).await;
+    let snapshot =
+        ask(&mut first, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot()").await;
+    insist(
+        &mut administrator,
+        "UPDATE notes SET is_shown = false; DELETE FROM t; CREATE TABLE later (a int)",
+    )
+    .await?;
+    for moment in [&before, &format!("SET TRANSACTION SNAPSHOT '{snapshot}'")] {
+        for route in
+            routes.into_iter().chain(["COPY notes TO STDOUT", "DECLARE c CURSOR FOR TABLE lent; FETCH c"])
+        {
+            let begin = format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {moment}");
+            expect(&mut second, &[(&*begin, ""), ("TABLE t", "open"), (route, "42501"), ("ROLLBACK", "")])
+                .await;
+        }
+    }
+
+    // Its rows may have moved to a table that hides them.
+    insist(&mut administrator, "DROP TABLE t").await?;
+    expect(&mut log_in(&cluster, 0, "reader", "m1").await?, &[(&*before, ""), ("TABLE t", "42501")]).await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_merchant_reads_its_own_past_and_nobody_elses() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let (cluster, mut administrator) = platform(dir.path(), 2, &[]).await?;

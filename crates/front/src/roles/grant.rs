@@ -121,7 +121,7 @@ impl Access<'_> {
 }
 
 /// Asks what a client's statement has to wait for. `None` if there is no such database.
-pub(super) async fn ask_first(
+pub async fn ask_first(
     backend: &mut impl Backend,
     question: Routed,
     cancel: &Cancel,

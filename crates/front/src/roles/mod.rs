@@ -17,6 +17,7 @@ use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc, time::Duration};
 pub use acting::Wish;
 pub use cache::{Hold, Revocations, Roles};
 use grant::Grant;
+pub use grant::ask_first;
 pub use reading::Reading;
 use serde::{Deserialize, Serialize};
 use sql::{
@@ -73,6 +74,18 @@ impl Role {
 
     fn is_administrator(&self) -> bool {
         *self.name == *ADMINISTRATOR || self.principal.is_superuser
+    }
+
+    /// The databases that it has a grant on, of which [`ALL`] may be one.
+    pub fn granted(&self) -> impl Iterator<Item = &str> {
+        self.grants.keys().map(String::as_str)
+    }
+
+    /// Whether what it has in this database keeps it from being dropped. What a merchant's role makes is its database's,
+    /// and must not let it stay against the administrator's will.
+    pub fn may_be_kept_by(&self, database: &str) -> bool {
+        let is_own = self.grants.get(database).is_some_and(|it| it.privileges.contains(Privileges::CREATE));
+        !is_own && database != ALL && !database.starts_with("pg_")
     }
 
     fn privileges(&self, database: &str) -> Privileges {
@@ -425,7 +438,7 @@ impl<'a> Access<'a> {
             return None;
         }
         // A search path may name any database. The role must neither learn nor gain the limits of another's.
-        let database = if self.right(database).is_some() { database } else { &self.own };
+        let database = if self.right(database).is_some() { database } else { self.home() };
         // These two describe a database, and not the connection that happens to write it.
         let is_of_database = matches!(limit, Limit::MaxSize | Limit::WriteRate);
         let scopes = [database, if is_of_database { database } else { &self.own }, ALL];
@@ -444,6 +457,13 @@ impl<'a> Access<'a> {
             }
             _ => of_role.or_else(|| scopes.into_iter().find_map(of)),
         }
+    }
+
+    /// Whose limits bind a statement that leads to no database of the role's. Any role may connect to `postgres`, and a
+    /// merchant's must not escape them by that.
+    fn home(&self) -> &str {
+        let only = self.role.granted().next().filter(|_| self.role.grants.len() == 1);
+        only.filter(|_| self.right(&self.own).is_none()).unwrap_or(&self.own)
     }
 
     /// The limit for a statement on `database`, in a session that has `chosen` these with SET. Only

@@ -211,6 +211,16 @@ pub fn still_superuser(by: &Access) -> Option<Routed> {
     by.role.principal.is_superuser.then(|| write(overflows, &[&by.role.name, &by.identity]))
 }
 
+/// Fails if the role owns something in the database, or has a privilege or a policy there.
+pub fn still_unnamed(role: &Role, database: &Arc<str>) -> Routed {
+    let has_two_rows = "SELECT (SELECT 1 UNION ALL SELECT 1 FROM pg_catalog.unnest(pg_catalog.bucketbound_roles()) note \
+        WHERE pg_catalog.starts_with(note, $1))";
+    Routed {
+        database: database.clone(),
+        ..statement(Effect::Read, has_two_rows, &[&format!("{} ", role.principal.key)])
+    }
+}
+
 pub fn next_generation() -> Routed {
     write("UPDATE generation SET number = number + 1", &[])
 }
@@ -348,8 +358,14 @@ fn resetting(by: &Access, role: &str, database: Option<&str>, name: Option<&str>
 }
 
 /// Puts an error from [`changing`] in terms of the role.
-pub fn explain(error: SqlError, role: &str) -> SqlError {
+pub fn explain(error: SqlError, role: &str, database: &str) -> SqlError {
     match error.state {
+        SqlState::CARDINALITY_VIOLATION => {
+            let message = format!("role \"{role}\" cannot be dropped because some objects depend on it");
+            SqlError::new(SqlState::DEPENDENT_OBJECTS, message)
+                .with_detail(format!("It has objects, privileges or policies in database {database}."))
+                .with_hint("Run REASSIGN OWNED and DROP OWNED there, or drop that database first.")
+        }
         SqlState::UNIQUE_VIOLATION => {
             SqlError::new(SqlState::DUPLICATE_OBJECT, format!("role \"{role}\" already exists"))
         }

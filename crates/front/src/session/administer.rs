@@ -1,5 +1,6 @@
 //! Changes to roles, grants, stored settings and databases, and what the audit log hears of them.
 
+use futures::FutureExt;
 use sql::{
     Effect,
     scan::{Query, RoleAction, RoleChange},
@@ -63,6 +64,9 @@ impl<B: Backend> Session<'_, B> {
         }
         // Hashing a password takes a millisecond.
         self.spend(TURN).await?;
+        for change in changes.iter().filter(|change| change.action == RoleAction::Drop) {
+            self.guard_dependents(&change.role).boxed().await?;
+        }
         self.begin_changing_roles()?;
         for change in &changes {
             for statement in store::changing(&self.front.host, &self.access, change)? {

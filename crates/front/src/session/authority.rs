@@ -83,7 +83,7 @@ impl<B: Backend> Session<'_, B> {
         routed.terms.reads = *self.block.reads.get_or_insert(self.settings.current.reads);
         self.date(&mut routed)?;
         if routed.terms.as_of.is_some() && !routed.statement.privileges.contains(sql::Privileges::CREATE) {
-            Box::pin(self.check_may_read_past(&routed)).await?;
+            Box::pin(self.check_may_read_past(&mut routed)).await?;
         }
         Ok(routed)
     }

@@ -201,6 +201,7 @@ impl<B: Backend> Session<'_, B> {
         self.settings.change(false, |settings| {
             let before = std::mem::replace(settings, (*self.initial).clone());
             settings.channels.clone_from(&before.channels);
+            settings.keep_names_of(&before);
             // As in PostgreSQL, the role stays.
             ROLE_SETTINGS
                 .iter()

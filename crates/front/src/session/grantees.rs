@@ -2,13 +2,14 @@
 
 use std::{pin::pin, sync::Arc};
 
+use host::Map;
 use sql::{Statement, scan::Query};
 use values::Result;
 
 use super::Session;
 use crate::{
     Backend, Transaction,
-    roles::{Reading, store},
+    roles::{Reading, Role, store},
 };
 
 impl<B: Backend> Session<'_, B> {
@@ -31,10 +32,26 @@ impl<B: Backend> Session<'_, B> {
         if names.is_empty() {
             return Ok(());
         }
+        let roles = self.read_roles(&names, self.block.changes_roles).await?;
+        let found = |name: String| {
+            let actor = roles.get(name.as_str()).and_then(|role| self.access.may_name(role, database));
+            (name, actor)
+        };
+        Arc::make_mut(statement.settings.get_or_insert_default()).named_roles =
+            names.into_iter().map(found).collect();
+        Ok(())
+    }
+
+    /// Inside the client's transaction, or apart from it.
+    pub(super) async fn read_roles(
+        &mut self,
+        names: &[String],
+        is_inside: bool,
+    ) -> Result<Map<Arc<str>, Arc<Role>>> {
         let mut reading = Reading::new(names.iter().map(|name| name.as_str().into()).collect());
-        let roles = loop {
+        loop {
             let reads = reading.statements().collect();
-            let answers = if self.block.changes_roles {
+            let answers = if is_inside {
                 self.run_pending_in_passing().await?;
                 let limit = self.block.sent_time.and(self.time_limit()).limit();
                 let transaction = self.block.interactive.get_or_insert_with(|| self.backend.begin());
@@ -45,15 +62,8 @@ impl<B: Backend> Session<'_, B> {
                 store::ask(&mut self.backend, reads).await?
             };
             if let Some(roles) = reading.finish(&answers) {
-                break roles;
+                return Ok(roles);
             }
-        };
-        let found = |name: String| {
-            let actor = roles.get(name.as_str()).and_then(|role| self.access.may_name(role, database));
-            (name, actor)
-        };
-        Arc::make_mut(statement.settings.get_or_insert_default()).named_roles =
-            names.into_iter().map(found).collect();
-        Ok(())
+        }
     }
 }

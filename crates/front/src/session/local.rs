@@ -92,7 +92,7 @@ impl<B: Backend> Session<'_, B> {
         act: Act<T>,
     ) -> Result<T> {
         self.spend(TURN / 4).await?;
-        let limits = self.terms(&self.own).limits;
+        let limits = self.terms(self.current_database()).limits;
         let options = RunOptions { budget: Some(INLINE_BUDGET), limits, ..RunOptions::new(ALWAYS_THERE) };
         match act(&self.front.engine, &image, &statement, &options) {
             Err(Stop::OverBudget) => {

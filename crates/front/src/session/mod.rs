@@ -27,6 +27,7 @@ mod extended;
 mod fairness;
 mod grantees;
 mod late_settings;
+mod leaving;
 mod left_open;
 mod listening;
 mod local;
@@ -172,7 +173,7 @@ struct Session<'a, B: Backend> {
     /// Its last transaction stored settings, which its next request should find in force.
     has_changed_settings: bool,
     /// The database whose past it was last allowed to read, and when.
-    past_allowed: Option<Box<(Arc<str>, host::Instant)>>,
+    past_allowed: Option<Box<past::PastAllowed>>,
     /// Why the connection ends, once the replies so far are sent.
     closed: Option<Closed>,
     cancel: Cancel,
@@ -693,6 +694,7 @@ impl<'a, B: Backend> Session<'a, B> {
                 }
                 if query.names.names_roles {
                     self.supply_roles(query, &mut statement, &database).boxed().await?;
+                    self.revoke_from_disowned(query).boxed().await?;
                 }
                 if query.names.lists_locks || query.names.lists_sessions || query.names.asks_own_process {
                     self.supply_sessions(query, &mut statement, &database).boxed().await?;

@@ -3,20 +3,29 @@
 //! Each statement takes the moment that is set when it runs. So one transaction may read rows from the past, reset the
 //! moment, and write them back. Rights are always those of the present.
 
-use std::{pin::pin, time::Duration};
+use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 
-use sql::{ALWAYS_THERE, DatabaseId, Privileges, Statement, scan::Placement};
+use sql::{ALWAYS_THERE, Answer, DatabaseId, Privileges, Statement, scan::Placement};
 use values::{Interval, Result, SqlError, SqlState, fail};
 
 use super::{Session, transaction::Status};
 use crate::{
-    Backend, Ending, Reads, Routed, Terms,
+    Backend, Reads, Routed, Terms,
     audit::Change,
+    roles::{ask_first, store},
     settings::{AS_OF, RETENTION, invalid},
 };
 
 /// A century, of the 360-day years in which intervals are compared.
 const LONGEST_RETENTION: Duration = Duration::from_secs(100 * 360 * 86_400);
+
+/// The last past that a session was found to have the right to.
+pub struct PastAllowed {
+    database: Arc<str>,
+    asked: host::Instant,
+    /// The database has row security, so the right is only for this moment, and for the tables that have none.
+    in_part_at: Option<i64>,
+}
 
 impl<B: Backend> Session<'_, B> {
     /// In microseconds since 1970. `None` while the session reads the present.
@@ -50,42 +59,67 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
-    /// A past moment has its own grants and policies, which may show what has since been hidden. So it is only for a role
-    /// from which nothing in the database is hidden now.
-    pub(super) async fn check_may_read_past(
-        &mut self,
-        Routed { database, statement, terms }: &Routed,
-    ) -> Result<()> {
+    /// A past moment has its own grants and policies, which may show what has since been hidden. So it takes SELECT on the
+    /// whole database, and a role that row security binds may read only tables that have none, then and now.
+    pub(super) async fn check_may_read_past(&mut self, routed: &mut Routed) -> Result<()> {
         const GOOD_FOR: Duration = Duration::from_secs(2);
-        let (now, role) = (self.front.host.now(), statement.role.as_deref());
-        let is_known =
-            self.past_allowed.as_ref().is_some_and(|it| it.0 == *database && now - it.1 < GOOD_FOR);
-        if !statement.privileges.contains(Privileges::SELECT) {
-            return statement
-                .privileges
-                .require(Privileges::SELECT, format_args!("the past of database {database}"));
-        } else if is_known || role.is_none_or(|role| role.is_superuser || role.bypasses_row_security) {
+        let Routed { database, statement, terms } = &*routed;
+        statement.privileges.require(Privileges::SELECT, format_args!("the past of database {database}"))?;
+        if statement.role.as_ref().is_none_or(|role| role.is_superuser || role.bypasses_row_security) {
             return Ok(());
         }
-        let statement = Statement::new(
-            "SELECT WHERE pg_catalog.bucketbound_has_row_security()".into(),
-            Default::default(),
-            sql::Effect::Read,
-        );
-        let terms = Terms { as_of: None, reads: Reads::Leased, ..terms.clone() };
-        let probe = vec![Routed { database: database.clone(), statement, terms }];
-        let outcome = self.backend.whole(probe, Ending::Commit, &self.cancel).await;
-        if let Some(error) = outcome.error.filter(|error| error.state != SqlState::UNKNOWN_DATABASE) {
-            return Err(error);
-        } else if outcome.answers.iter().any(|answer| answer.count > 0) {
-            let message =
-                format!("permission denied for the past of database {database}, which has row security");
-            return Err(
-                SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint("It takes BYPASSRLS.")
-            );
+        let now = self.front.host.now();
+        let is_known = self.past_allowed.as_ref().is_some_and(|it| {
+            it.database == *database
+                && now - it.asked < GOOD_FOR
+                && (it.in_part_at.is_none() || it.in_part_at == terms.as_of)
+        });
+        if !is_known {
+            let any =
+                self.probe("SELECT WHERE pg_catalog.bucketbound_has_row_security()", routed, None).await?;
+            let in_part_at = terms.as_of.filter(|_| any.is_some_and(|answer| answer.count > 0));
+            if in_part_at.is_some() {
+                self.check_nothing_closed_since(routed).await?;
+            }
+            self.past_allowed =
+                Some(Box::new(PastAllowed { database: database.clone(), asked: now, in_part_at }));
         }
-        self.past_allowed = Some(Box::new((database.clone(), now)));
+        if self.past_allowed.as_ref().is_some_and(|it| it.in_part_at.is_some()) {
+            Arc::make_mut(routed.statement.settings.get_or_insert_default()).wants_every_row = true;
+        }
         Ok(())
+    }
+
+    /// A table that has been dropped counts, since its rows may have moved to one that has row security.
+    async fn check_nothing_closed_since(&mut self, routed: &Routed) -> Result<()> {
+        if self.backend.guards_past() {
+            let then = self.open_tables(routed, routed.terms.as_of).await?;
+            if then.is_subset(&self.open_tables(routed, None).await?) {
+                return Ok(());
+            }
+        }
+        let message =
+            format!("permission denied for the past of database {}, which has row security", routed.database);
+        let hint = "It takes BYPASSRLS, or a moment since which no table was dropped or given row security.";
+        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint(hint))
+    }
+
+    async fn open_tables(&mut self, routed: &Routed, as_of: Option<i64>) -> Result<BTreeSet<String>> {
+        let answer = self.probe("SELECT pg_catalog.bucketbound_open_tables()", routed, as_of).await?;
+        Ok(answer.iter().flat_map(store::rows).flat_map(|[array]| store::names_in(&array)).collect())
+    }
+
+    /// Asks the database that a statement is for.
+    async fn probe(&mut self, query: &str, routed: &Routed, as_of: Option<i64>) -> Result<Option<Answer>> {
+        let question = Routed {
+            database: routed.database.clone(),
+            statement: Statement::new(query.into(), Default::default(), sql::Effect::Read),
+            terms: Terms { as_of, reads: Reads::Leased, ..routed.terms.clone() },
+        };
+        let limit = self.time_limit();
+        self.watch
+            .limit(limit, &self.cancel, pin!(ask_first(&mut self.backend, question, &self.cancel)))
+            .await
     }
 
     /// For a statement that tells the time and touches no database, as `SELECT now()` does. Its client may use the

@@ -370,7 +370,7 @@ impl<B: Backend> Session<'_, B> {
                         (fetch.is_untyped && !concerns_them_all(&error)).then(|| fetch.prepared.clone());
                 }
                 return Err(if let Reply::Role(role) = gap.reply {
-                    roles::store::explain(error, &role)
+                    roles::store::explain(error, &role, &gap.database)
                 } else {
                     error
                 });

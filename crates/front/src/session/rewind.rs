@@ -22,6 +22,7 @@ pub struct Mark {
     has_snapshot: bool,
     pub savepoint: Option<Arc<Savepoint>>,
     changes_to_statements: usize,
+    settings_ever_set: u16,
     told: Option<Values>,
 }
 
@@ -60,13 +61,23 @@ impl<B: Backend> Session<'_, B> {
             has_snapshot: self.block.has_snapshot,
             savepoint: self.block.savepoint.clone(),
             changes_to_statements: self.statements.changes(),
+            settings_ever_set: self.settings.current.ever_set().len() as u16,
             told: self.told.clone(),
         }
     }
 
     /// Goes back to the statement on which `error` is to be reported.
     pub(super) fn rewind(&mut self, mark: Mark, error: &SqlError) {
-        let Mark { position, in_block, has_snapshot, savepoint, changes_to_statements, told } = mark;
+        let Mark {
+            position,
+            in_block,
+            has_snapshot,
+            savepoint,
+            changes_to_statements,
+            settings_ever_set,
+            told,
+        } = mark;
+        self.settings.keep_first_names(settings_ever_set.into());
         let reached = std::mem::replace(&mut self.position, position);
         let spans_requests = reached.request != position.request;
         if may_have_committed(error) && reached.next > position.next {

@@ -133,7 +133,8 @@ impl<B: Backend> Session<'_, B> {
 
     /// Takes back what the session itself has done since the savepoint.
     pub(super) fn restore(&mut self, savepoint: &Savepoint) {
-        (self.settings, self.block.modes) = (savepoint.settings.clone(), savepoint.modes);
+        self.settings.go_back_to(savepoint.settings.clone());
+        self.block.modes = savepoint.modes;
         self.portals.close_newer_than(savepoint.newest_portal);
         self.release_transaction_locks(savepoint.locks);
         self.block.analyzing_since = None;

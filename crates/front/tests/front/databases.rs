@@ -32,6 +32,13 @@ pub enum Fault {
     CommitLate,
 }
 
+/// Why a node cannot read the roles.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Outage {
+    OfTheirOwner,
+    CutOff,
+}
+
 #[derive(Default)]
 struct Shared {
     engine: Engine,
@@ -39,6 +46,7 @@ struct Shared {
     calls: Mutex<Vec<String>>,
     calls_of_duties: Mutex<usize>,
     launches: Mutex<usize>,
+    outage: Mutex<Option<Outage>>,
     /// With how many calls are to pass first.
     fault: Mutex<Option<(usize, Fault)>>,
 }
@@ -93,6 +101,10 @@ impl Databases {
 
     pub fn launches(&self) -> usize {
         *self.0.launches.lock()
+    }
+
+    pub fn lose_roles(&self, outage: Outage) {
+        *self.0.outage.lock() = Some(outage);
     }
 
     pub fn fail_next(&self, fault: Fault) {
@@ -269,7 +281,14 @@ impl Backend for Databases {
     }
 
     async fn revision(&mut self, _: &str) -> Result<Option<u128>, SqlError> {
+        if self.0.outage.lock().is_some() {
+            return Err(SqlError::new(SqlState::RETRY, "injected"));
+        }
         Ok((self.1 == Caller::MisledDuties).then_some(0))
+    }
+
+    fn is_in_touch(&self) -> bool {
+        *self.0.outage.lock() != Some(Outage::CutOff)
     }
 }
 

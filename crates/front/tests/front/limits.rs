@@ -145,3 +145,22 @@ async fn a_databases_limit_on_idling_binds_whoever_has_used_it() {
     tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     assert!(["25P03", "closed"].contains(&&*ask(&merchant, "COMMIT").await));
 }
+
+#[tokio::test]
+async fn a_databases_limits_bind_a_statement_that_reads_no_table() {
+    let (server, administrator) = platform().await;
+    let set_up = "ALTER DATABASE mine SET bucketbound.statement_memory = '4MB';
+        CREATE USER reports PASSWORD 'x'; GRANT SELECT ON DATABASE mine, theirs TO reports";
+    administrator.batch_execute(set_up).await.unwrap();
+    for (role, password, path, expected) in [
+        ("merchant", "first", "mine", "53200"),
+        ("merchant", "first", "public", "53200"),
+        ("merchant", "first", "theirs", "53200"),
+        ("reports", "x", "mine", "53200"),
+        ("reports", "x", "theirs", "8000000"),
+    ] {
+        let client = log_in(&server, role, password, "postgres").await.unwrap();
+        let query = format!("SET search_path = {path}; SELECT length(repeat('x', 8000000))");
+        assert_eq!(ask(&client, &query).await, expected, "{role} in {path}");
+    }
+}

@@ -9,6 +9,7 @@ mod explain;
 mod faults;
 mod fuzz;
 mod greed;
+mod leaving;
 mod lending;
 mod limits;
 mod locks;

@@ -161,7 +161,8 @@ async fn a_role_that_may_only_connect_has_what_is_granted_inside() {
         assert_eq!(ask(&outside, statement).await, expected, "{statement}");
     }
 
-    let again = "DROP ROLE clerk; CREATE USER clerk PASSWORD 'x'; GRANT CONNECT ON DATABASE mine TO clerk";
+    let again = "REVOKE ALL ON DATABASE mine FROM clerk; DROP ROLE clerk;
+        CREATE USER clerk PASSWORD 'x'; GRANT CONNECT ON DATABASE mine TO clerk";
     administrator.batch_execute(again).await.unwrap();
     let namesake = log_in(&server, "clerk", "x", "mine").await.unwrap();
     assert_eq!(ask(&namesake, "TABLE keyed").await, "42501");
@@ -186,7 +187,8 @@ async fn views_and_functions_lend_only_what_their_owner_still_has() {
         ("IN ROLE staff", "REVOKE ALL ON DATABASE mine FROM staff", "42501"),
     ] {
         let make = format!(
-            "DROP ROLE IF EXISTS lender; CREATE ROLE lender {given};
+            "ALTER VIEW mine.lent OWNER TO postgres; ALTER FUNCTION mine.lend OWNER TO postgres;
+             DROP ROLE IF EXISTS lender; CREATE ROLE lender {given};
              ALTER VIEW mine.lent OWNER TO lender; ALTER FUNCTION mine.lend OWNER TO lender"
         );
         for (change, expected) in [(&*make, "5"), (taken, left)] {

@@ -165,6 +165,20 @@ async fn changes_reach_open_sessions_within_seconds() {
     assert!(["57P01", "closed"].contains(&&*ask(&merchant, "SELECT a FROM theirs.public.t").await));
 }
 
+/// This backend leaves no marks of revokes, like a cluster that has yet to finish its upgrade to format 13.
+#[tokio::test]
+async fn cached_rights_outlast_an_outage_but_not_a_cut() {
+    use crate::databases::Outage;
+    let (server, _administrator) = platform().await;
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    assert_eq!(ask(&merchant, "SELECT count(*) FROM t").await, "0");
+    server.databases.lose_roles(Outage::OfTheirOwner);
+    tokio::time::sleep(Duration::from_millis(4500)).await;
+    assert_eq!(ask(&merchant, "SELECT count(*) FROM t").await, "0");
+    server.databases.lose_roles(Outage::CutOff);
+    assert_eq!(ask(&merchant, "SELECT count(*) FROM t").await, "40001");
+}
+
 #[tokio::test]
 async fn grants_go_with_their_database() {
     let (server, administrator) = platform().await;

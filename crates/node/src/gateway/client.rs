@@ -561,6 +561,11 @@ impl Backend for Client {
         Some(Box::new(super::revocations::Marks::of(&self.node.shared)?))
     }
 
+    fn guards_past(&self) -> bool {
+        const SINCE_FORMAT: u8 = 13;
+        bucket::format::active() >= SINCE_FORMAT
+    }
+
     fn is_in_touch(&self) -> bool {
         let incarnation = self.node.current();
         let live = &incarnation.members.roster().live;

@@ -4,13 +4,13 @@
 //! names, CREATE on each in which it takes a name, and EXECUTE on each function that it runs. What else a kind takes is in
 //! one exhaustive match.
 
-use catalog::{Catalog, Id, Name, Relation};
+use catalog::{Catalog, Id, IndexKind, Name, Relation, Table};
 use host::Set;
 use values::{Result, fail};
 
 use super::{
     Definer,
-    tree::{About, Alteration, Commented, Definition, Operation, TriggerChange},
+    tree::{About, Alteration, ColumnChange, Commented, Definition, Operation, Rule, TriggerChange},
 };
 use crate::{
     Privileges,
@@ -40,6 +40,35 @@ fn names(catalog: &Catalog) -> impl Iterator<Item = (Id, &str, Option<Id>)> {
     let functions = catalog.objects().filter(|it| it.as_function().is_some());
     (catalog.relations().map(|it| (it.schema(), it.name(), None)))
         .chain(functions.map(|it| (it.schema, &*it.name, Some(it.id))))
+}
+
+/// Whether it changes their columns or checks too. As in PostgreSQL, keys, indexes and triggers need only the parent's owner.
+fn alters_partitions(table: &Table, alteration: &Alteration) -> bool {
+    use ColumnChange::{AddIdentity, DropIdentity, SetIdentity, SetNotNull};
+    let is_check = |name: &String| table.checks.iter().any(|it| it.name == *name);
+    let is_nullable = |name: &String| table.position(name).is_ok_and(|at| !table.columns[at].not_null);
+    let reaches = |operation: &Operation| match operation {
+        Operation::AddColumn { column, constraints: _, if_not_exists: _ } => {
+            table.position(&column.name).is_err()
+        }
+        Operation::DropColumn { name, if_exists: _, cascade: _ } => table.position(name).is_ok(),
+        Operation::AlterColumn(name, SetNotNull(true)) => is_nullable(name),
+        Operation::AlterColumn(_, change) => {
+            !matches!(change, AddIdentity(_) | SetIdentity { .. } | DropIdentity { .. })
+        }
+        Operation::AddConstraint(constraint) => match &constraint.rule {
+            Rule::Key(key) => key.kind == IndexKind::PrimaryKey && key.columns.iter().any(is_nullable),
+            rule => matches!(rule, Rule::Check { .. }),
+        },
+        Operation::DropConstraint { name, if_exists: _, cascade: _ } => is_check(name),
+        _ => false,
+    };
+    match alteration {
+        Alteration::RenameColumn(..) => true,
+        Alteration::RenameConstraint(name, _) => is_check(name),
+        Alteration::Table(operations) => operations.iter().any(reaches),
+        _ => false,
+    }
 }
 
 impl Definer<'_> {
@@ -101,8 +130,15 @@ impl Definer<'_> {
             Definition::CreateTable(table, ..) => {
                 table.partition_of.iter().try_for_each(|(parent, _)| owns(parent))
             }
-            Definition::Alter { name, alteration, kind: _, if_exists: _, is_only: _ } => {
-                owns(name).and_then(|()| match alteration {
+            Definition::Alter { name, alteration, kind: _, if_exists: _, is_only } => {
+                owns(name)?;
+                if let Some(Relation::Table(table)) = self.find(name)
+                    && !is_only
+                    && alters_partitions(table, alteration)
+                {
+                    self.with_partitions(table.id).into_iter().try_for_each(|id| self.check_owns(id))?;
+                }
+                match alteration {
                     Alteration::Attach(other, _) | Alteration::AttachIndex(other) => owns(other),
                     Alteration::Table(all)
                         if all.iter().any(|it| matches!(it, Operation::IgnoreForeignKeys(_))) =>
@@ -110,7 +146,7 @@ impl Definer<'_> {
                         owns_database()
                     }
                     _ => Ok(()),
-                })
+                }
             }
             Definition::Trigger { name: _, table, change: TriggerChange::Create(trigger) } => {
                 let tables = match self.relation(table)? {

@@ -2,17 +2,19 @@
 //!
 //! What an owner of the database creates belongs to the database, and is shown as `postgres`'s. So its creator keeps
 //! nothing once its privileges on the database are revoked. A view or a function that lends its owner's rights is the
-//! exception, since it must not lend more than its creator had.
+//! exception, since it must not lend more than its creator had. A superuser owns what it creates, as in PostgreSQL.
 
 use catalog::{Catalog, Id};
 use host::Set;
-use values::{Result, SqlError, SqlState, fail};
+use values::{Result, SqlError, SqlState, fail, quote_identifier};
 
 use super::{Definer, tree::RoleName};
 use crate::{
     Object,
+    asking::{Attention, Wants},
     permit::{self, DENIED},
     rights::{Actor, Allowed, Authority, Kind, List, Rights, WHOLE, denied},
+    steering::Errand,
 };
 
 /// All that can have an owner, with its schema.
@@ -79,8 +81,8 @@ impl Definer<'_> {
     }
 
     /// REASSIGN OWNED, or without an heir DROP OWNED.
-    pub(super) fn disown(&mut self, roles: &[RoleName], heir: Option<&RoleName>) -> Result<()> {
-        let roles = self.grantees(roles, false)?;
+    pub(super) fn disown(&mut self, names: &[RoleName], heir: Option<&RoleName>) -> Result<()> {
+        let roles = self.grantees(names, false)?;
         if roles.iter().any(|&role| {
             role <= crate::rights::ADMINISTRATOR || role == crate::Principal::key_of(Actor::MONITOR, "")
         }) {
@@ -102,13 +104,47 @@ impl Definer<'_> {
         for table in &mut self.catalog.tables {
             table.policies.retain(|policy| audiences.get(&policy.id).is_none_or(|it| !it.is_empty()));
         }
-        Ok(())
+        names.iter().try_for_each(|name| self.revoke_databases(name))
+    }
+
+    /// Grants on databases are for a session to revoke. It sees its client's own DROP OWNED, and must be told of one in DO.
+    fn revoke_databases(&mut self, name: &RoleName) -> Result<()> {
+        let Some(role) = self.role(name).ok().filter(|it| Actor::predefined(it.name()).is_none()) else {
+            return Ok(());
+        };
+        let has_grant = !role.privileges.is_empty() && !role.is_superuser();
+        let revoke = format!("REVOKE ALL ON ALL DATABASES FROM {}", quote_identifier(role.name()));
+        let context = &mut *self.runner.connection.context();
+        if !self.actor.is_superuser() {
+            if has_grant {
+                let message = format!("no privileges could be revoked for \"{}\"", context.database);
+                let hint = "Only the administrator can revoke a grant on a database.";
+                self.notice = Some(SqlError::new(SqlState(*b"01006"), message).with_hint(hint));
+            }
+            return Ok(());
+        }
+        let Some(running) = context.running.as_ref().filter(|it| it.calls > 0) else { return Ok(()) };
+        if running.is_in_clients_block() {
+            if context.sender.attention >= Attention::Awaited {
+                let errand = Errand { text: revoke.as_str().into(), arguments: Default::default() };
+                context.running().sequel.errands.push(errand);
+                return Ok(());
+            }
+            context.client()?;
+            context.ask(Wants::ATTENTION)?;
+        }
+        match has_grant {
+            true => {
+                Err(SqlError::unsupported("DROP OWNED in this stored code", format!("First run {revoke}.")))
+            }
+            false => Ok(()),
+        }
     }
 
     /// Ends a definition: what it made gets its owner and its default privileges, and the rights are stored.
     pub(super) fn settle_rights(&mut self) -> Result<()> {
         let before = self.before;
-        if self.actor.is_superuser() && self.rights == *Rights::NONE && !before.has_rights {
+        if self.actor.role.is_none() && self.rights == *Rights::NONE && !before.has_rights {
             return Ok(());
         }
         let old = Set::from_iter(ownable(before).map(|it| it.0));
@@ -116,7 +152,8 @@ impl Definer<'_> {
             let table = self.catalog.sequence(id).ok().and_then(|it| it.owner).map(|it| it.relation);
             let owner = match table {
                 Some(table) => Some(self.rights.owner(table).clone()),
-                None => (!self.actor.owns_database()).then(|| self.actor.clone()),
+                None if self.actor.owns_database() && self.rights.owners.contains_key(&id) => None,
+                None => self.keeps_what_it_makes(schema).then(|| self.actor.clone()),
             };
             owner.iter().for_each(|owner| self.rights.set_owner(id, owner));
             let kind = match object {
@@ -140,6 +177,13 @@ impl Definer<'_> {
             return Ok(());
         }
         permit::store(self.runner.connection, std::mem::take(&mut self.rights))
+    }
+
+    /// A temporary object may outlast its session for a while, and must not keep its role from being dropped.
+    fn keeps_what_it_makes(&self, schema: Id) -> bool {
+        let is_temporary = || self.catalog.schemas.iter().any(|it| it.id == schema && it.holder.is_some());
+        !self.actor.owns_database()
+            || self.actor.role.as_ref().is_some_and(|it| it.is_superuser) && !is_temporary()
     }
 
     /// For a view or a function that is new, or has just come to lend its owner's rights.

@@ -44,6 +44,26 @@ pub fn names_roles(text: &str, tokens: &[Token], is_data: bool) -> bool {
 }
 
 impl Query {
+    /// The roles of DROP OWNED, if it is that.
+    pub fn disowned(&self, current_user: &str, session_user: &str) -> Vec<String> {
+        let (text, mut tokens) = (&*self.template, Vec::new());
+        let is_read = Lexer::new(text).next_statement(&mut tokens).is_ok();
+        let mut cursor = cursor::Cursor::new(text, &tokens);
+        if !(is_read && cursor.eat("drop owned by")) {
+            return Vec::new();
+        }
+        let roles = cursor.list(|cursor| {
+            if cursor.eat_any(&["current_user", "current_role"]) {
+                Ok(current_user.into())
+            } else if cursor.eat("session_user") {
+                Ok(session_user.into())
+            } else {
+                cursor.name()
+            }
+        });
+        roles.unwrap_or_default()
+    }
+
     /// All that may be the name of a role in it, if it [names any](super::Names::names_roles).
     pub fn role_names(&self, arguments: &Arguments) -> Vec<String> {
         let (text, mut names) = (&*self.template, BTreeSet::new());

@@ -1,0 +1,74 @@
+## A role cannot be dropped while its database names it (connected to it)
+CREATE ROLE dr_one; CREATE ROLE dr_free; CREATE TABLE t (a int, b int); CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 1'
+GRANT SELECT ON t TO dr_one
+DROP ROLE dr_one
+DROP ROLE IF EXISTS dr_free, dr_nobody, dr_one
+SELECT rolname FROM pg_roles WHERE rolname LIKE 'dr\_%' ORDER BY 1
+BEGIN; REVOKE SELECT ON t FROM dr_one; DROP ROLE dr_one; ROLLBACK
+BEGIN; SAVEPOINT s; DROP TABLE t; ROLLBACK TO s; DROP ROLE dr_one
+ROLLBACK
+REVOKE SELECT ON t FROM dr_one
+GRANT UPDATE (b) ON t TO dr_one; DROP ROLE dr_one
+GRANT EXECUTE ON FUNCTION f TO dr_one; DROP ROLE dr_one
+ALTER TABLE t OWNER TO dr_one; DROP ROLE dr_one
+CREATE SCHEMA s AUTHORIZATION dr_one; DROP ROLE dr_one
+CREATE POLICY p ON t TO dr_one USING (true); DROP ROLE dr_one
+ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO dr_one; DROP ROLE dr_one
+CREATE ROLE dr_new; GRANT SELECT ON t TO dr_new; DROP ROLE dr_new
+ALTER TABLE t OWNER TO dr_one; CREATE POLICY p ON t TO dr_one USING (true)
+REASSIGN OWNED BY dr_one TO postgres; DROP ROLE dr_one
+REASSIGN OWNED BY dr_one TO postgres; DROP OWNED BY dr_one; DROP ROLE dr_one
+GRANT SELECT ON t TO dr_free
+DO $$ BEGIN DROP OWNED BY dr_free; DROP ROLE dr_free; END $$
+SELECT rolname FROM pg_roles WHERE rolname LIKE 'dr\_%' ORDER BY 1
+
+## A superuser owns what it creates (connected to it)
+CREATE ROLE su_deputy SUPERUSER
+SET SESSION AUTHORIZATION su_deputy
+CREATE SCHEMA s; CREATE TABLE s.t (id serial PRIMARY KEY); CREATE TYPE s.mood AS ENUM ('ok'); CREATE FUNCTION s.su_f() RETURNS int LANGUAGE sql AS 'SELECT 1'
+GRANT SELECT ON s.t TO PUBLIC
+RESET SESSION AUTHORIZATION
+SELECT relname, pg_get_userbyid(relowner), relacl::text FROM pg_class WHERE relnamespace = 's'::regnamespace ORDER BY 1
+SELECT pg_get_userbyid(nspowner) FROM pg_namespace WHERE nspname = 's'
+SELECT pg_get_userbyid(typowner) FROM pg_type WHERE typname = 'mood'
+SELECT pg_get_userbyid(proowner) FROM pg_proc WHERE proname = 'su_f'
+DROP ROLE su_deputy
+REASSIGN OWNED BY su_deputy TO postgres; DROP ROLE su_deputy
+
+## A change that reaches a partition takes owning that too (connected to it)
+CREATE ROLE po_parent; CREATE ROLE po_child; GRANT CREATE ON SCHEMA public TO po_parent; CREATE TABLE keys (id int PRIMARY KEY); GRANT ALL ON keys TO po_parent
+CREATE TABLE p (id int NOT NULL, a int DEFAULT 1, b int NOT NULL, CONSTRAINT small CHECK (a < 9)) PARTITION BY RANGE (id)
+CREATE TABLE middle PARTITION OF p FOR VALUES FROM (0) TO (10) PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF middle FOR VALUES FROM (0) TO (5)
+ALTER TABLE p OWNER TO po_parent; ALTER TABLE middle OWNER TO po_parent; ALTER TABLE low OWNER TO po_child
+SET ROLE po_parent
+ALTER TABLE p ALTER a SET DEFAULT 5
+ALTER TABLE p ALTER a DROP DEFAULT
+ALTER TABLE ONLY p ALTER a SET DEFAULT 6
+ALTER TABLE p ALTER a SET NOT NULL
+ALTER TABLE p ALTER b SET NOT NULL
+ALTER TABLE p ALTER b DROP NOT NULL
+ALTER TABLE p ALTER a SET STATISTICS 5
+ALTER TABLE p ALTER a SET STORAGE PLAIN
+ALTER TABLE p ALTER a TYPE bigint
+ALTER TABLE p ADD c int
+ALTER TABLE p ADD IF NOT EXISTS a int
+ALTER TABLE p DROP IF EXISTS nothing
+ALTER TABLE p ADD CHECK (a > 0)
+ALTER TABLE p RENAME CONSTRAINT small TO tiny
+ALTER TABLE p DROP CONSTRAINT small
+ALTER TABLE p ADD CONSTRAINT one UNIQUE (id)
+ALTER TABLE p RENAME CONSTRAINT one TO single
+ALTER TABLE p DROP CONSTRAINT single
+ALTER TABLE p ADD PRIMARY KEY (id, a)
+ALTER TABLE p ADD PRIMARY KEY (id)
+ALTER TABLE p ADD CONSTRAINT known FOREIGN KEY (a) REFERENCES keys
+ALTER TABLE p DROP CONSTRAINT known
+ALTER TABLE p RENAME a TO z
+ALTER TABLE p DROP b
+CREATE INDEX ON p (id)
+ALTER TABLE p ENABLE ROW LEVEL SECURITY
+TRUNCATE p
+ALTER TABLE middle DETACH PARTITION low
+ALTER TABLE p ADD d int
+RESET ROLE
+DROP TABLE p, low; DROP OWNED BY po_parent; DROP ROLE po_parent, po_child

@@ -1,0 +1,70 @@
+//! DROP OWNED and DROP ROLE, each of which concerns both the cluster's roles and the inside of databases.
+//!
+//! Only a database knows which roles it names, and DROP ROLE cannot ask 40,000. It asks those that the role has a grant on,
+//! and those that the session is using. Any other treats the role as [dropped](sql::Actor::dropped).
+
+use std::{collections::BTreeSet, pin::pin, sync::Arc};
+
+use sql::{
+    Privileges,
+    scan::{Query, RoleAction, RoleChange},
+};
+use values::{Result, SqlState};
+
+use super::{Session, pending::Reply};
+use crate::{
+    Backend, Reads,
+    roles::{ask_first, store},
+};
+
+impl<B: Backend> Session<'_, B> {
+    /// Goes before DROP OWNED, in its transaction. As in PostgreSQL, that takes the grants on every database.
+    pub(super) async fn revoke_from_disowned(&mut self, query: &Query) -> Result<()> {
+        let names = query.disowned(&self.access.current().name, &self.show("session_authorization")?);
+        if names.is_empty() || !self.access.is_administrator() {
+            return Ok(());
+        }
+        let roles = self.read_roles(&names, self.block.changes_roles).await?;
+        let revoke = |role| RoleChange {
+            role,
+            action: RoleAction::Revoke { database: None, privileges: Privileges::all() },
+        };
+        let has_grants =
+            |name: &String| roles.get(&**name).is_some_and(|role| role.granted().next().is_some());
+        let changes = Vec::from_iter(names.into_iter().filter(has_grants).map(revoke));
+        if changes.is_empty() { Ok(()) } else { self.change_roles("DROP OWNED", &changes).await }
+    }
+
+    /// Goes before DROP ROLE, and fails its transaction if a database still names the role.
+    pub(super) async fn guard_dependents(&mut self, name: &str) -> Result<()> {
+        let is_changed = self.block.changes.iter().any(|it| it.role.as_deref() == Some(name));
+        let mut roles = self.read_roles(&[name.into()], is_changed).await?;
+        let Some(role) = roles.remove(name).filter(|role| !role.identity.is_empty()) else { return Ok(()) };
+        let (defined, dropped) = (self.databases_after("define"), self.databases_after("drop database"));
+        let mut databases = defined.clone();
+        databases
+            .extend(role.granted().map(Arc::from).chain([self.own.clone(), self.current_database().clone()]));
+        for database in databases.difference(&dropped).filter(|database| role.may_be_kept_by(database)) {
+            let check = store::still_unnamed(&role, database);
+            // Most have nothing to say, and so stay out of the transaction.
+            if !defined.contains(database) {
+                let (mut probe, limit) = (check.clone(), self.time_limit());
+                probe.terms.reads = Reads::Leased;
+                let ask = pin!(ask_first(&mut self.backend, probe, &self.cancel));
+                match self.watch.limit(limit, &self.cancel, ask).await {
+                    Ok(_) => continue,
+                    Err(error) if error.state == SqlState::CARDINALITY_VIOLATION => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            self.defer(check, Reply::Role(name.into()))?;
+        }
+        Ok(())
+    }
+
+    /// Those on which this transaction has done what the audit log calls `action`.
+    fn databases_after(&self, action: &str) -> BTreeSet<Arc<str>> {
+        let changes = self.block.changes.iter().filter(|it| it.action == action);
+        changes.filter_map(|it| it.database.as_deref().map(Arc::from)).collect()
+    }
+}
