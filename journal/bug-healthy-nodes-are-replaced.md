@@ -3,7 +3,18 @@
 Kind: bug. Area: failover. Status: open.
 
 **Found by** the simulator. In 101,000 fresh seeds of the long storms, 73 nodes lost their lease though no fault was aimed at them. That was 10 in 1,344 seeds of `storm_of_lasting_faults`, and 18 in 31,360 of `storm`.
-No answer was wrong. [Some causes are known](over-in-three-seconds.md#healthy-nodes-that-are-still-replaced). These seeds were not traced, and no fix has been tried.
+No answer was wrong. [Some causes are known](over-in-three-seconds.md#healthy-nodes-that-are-still-replaced).
+
+We traced all five cases in 900 more seeds of `storm_of_lasting_faults`. Each had two faults at once.
+
+| Cases | Cause |
+|---|---|
+| 3 | Of three nodes, one had slow links and another was at fault too. The one with slow links convicted a peer of being late. In two of them only that pair still served, and of a pair the higher id stays |
+| 2 | A kind of write hung whoever sent it. Observers can try only a key beside it, did better, and replaced its writer |
+
+**Tried.** Without the rule that the higher id of a pair stays, neither convicts the other. Payments between the two then stopped for over 20 s in 3 of 20 seeds of `the_one_link_of_a_pair_is_slow`, which is worse than a takeover. It is not kept.
+
+**Left to try.** Let a cordoned third node say which of the pair is slow for it too. Until these are mended, storms cannot fail on the count.
 
 One more cause turned up in `a_storm_is_fed`. A session stopped polling its read of the feed while it waited for something else, and that read was in the middle of a GET. The watchdog saw a request that had stalled for 23 s, the observers did better, and the node was replaced twice.
 Any future that is kept and not polled can do the same, since the watchdog cannot tell a request that has no answer from one whose answer nobody has taken.

@@ -125,5 +125,14 @@ Keeping to the limit lengthened the clients' queue, so two savings pay for it. W
 
 The last two were the third cause. **The margin is thin:** a transaction that the second kill cuts off at 7.4 s is given up once the queue passes 22.6 s.
 
-**This is why the entry stays open.** The real runs that missed had 80 connections for each node, so the first cause was not theirs, and they have not been repeated at that size.
+With all of these:
+
+| Run | Result |
+|---|---|
+| `twice` at 1%, with 11 s of starts, 38 seeds | None gave a transaction up, where every seed had. The longest outage was 24.2 to 29.0 s |
+| `twice` at 2%, 8 seeds | None gave one up. 15.7 to 18.2 s, against 16.8 and 17.6 in two seeds before |
+| `slow` after that, the same seeds | **Three gave up 1, 76 and 3,741.** 13.3 to 33.7 s, and two were over 30. Two seeds before had 33.8 and 61.2 s, and gave up 6 and 18,001 |
+| `scale restart --rounds twice` at a tenth, once, on real processes at a load average of up to 83 on 32 cores | All had answered after 23.8 s. The longest outage was 29.9 s, **and 53 were given up.** Every answer was right. The old build was not run beside it |
+
+**The entry stays open.** The real runs that missed had 80 connections for each node, so the first cause was not theirs, and they have not been repeated at that size.
 In `slow`, takeovers of over 4 s are still refused, when a large segment lies on the slow server.
