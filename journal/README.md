@@ -327,6 +327,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [A polled slot passed changes that nobody got](bug-a-polled-slot-passed-changes-that-nobody-got.md) | fixed |
 | history | [A quiet merchant's slot was lost under a consumer that had every change](bug-a-quiet-merchants-slot-was-lost.md) | fixed |
 | history | [A renamed publication's subscriber skipped changes](bug-a-renamed-publication-skipped-changes.md) | fixed |
+| history | [A restored cluster deleted its own pages](bug-a-restored-cluster-deleted-its-pages.md) | fixed |
 | history | [A slot outlived its database](bug-a-slot-outlived-its-database.md) | fixed |
 | history | [A slot stayed active for an idle session](bug-a-slot-stayed-active-for-an-idle-session.md) | fixed |
 | history | [A stream never stored its position again once its node had been replaced](bug-a-stream-never-stored-its-position-again.md) | fixed |

@@ -12,6 +12,6 @@ A node's own uploads look the same, so it deletes only if that record is still m
 An independent test of that fix, run by a model, found that a later run could commit in the killed one's epoch, and so hide its pages above the new manifest's floor.
 Installing a manifest now deletes all of its epoch that it does not need: `what_a_killed_backup_has_left_goes_when_the_next_commits`.
 
-**Cost.** 512 listings, and one more for each thousand page objects, when nodes first start on a backup. A run that is still alive by then can upload more, and that stays.
+**Cost.** 256 listings, and one more for each thousand objects, when nodes first start on a backup. A run that is still alive by then can upload more, and that stays.
 
 **Tests.** `what_a_killed_backup_has_left_goes_when_its_target_is_served`, the mistake `uncommitted-backup-stays`, and `models/leftovers.py`.

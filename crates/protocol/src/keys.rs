@@ -95,6 +95,11 @@ pub(crate) fn parse(key: &str) -> Option<(&str, IncarnationId, u64)> {
     Some((kind, owner, number?))
 }
 
+/// Whether this is a lease or a part of a log. A bucket that nodes have served keeps many of those for ever, and no backup has any.
+pub fn shows_service(key: &str) -> bool {
+    parse(key).is_some() || DirectoryKey::parse(key).is_some() || former_lease_epoch(key).is_some()
+}
+
 pub(crate) fn rolls(writer: IncarnationId) -> String {
     folder("roll", writer, 0)
 }

@@ -1348,6 +1348,27 @@ fn what_a_killed_backup_has_left_goes_when_its_target_is_served() {
     });
 }
 
+/// Without that record, all that its nodes have uploaded looks like the leftovers of a killed backup.
+#[test]
+fn a_restored_cluster_keeps_its_pages_though_it_loses_the_records_of_its_restore() {
+    on_one_node(SECOND, async |cluster| {
+        let target = a_target_with_one_backup(cluster).await;
+        crash(cluster, Vec::new()).await;
+        cluster.bucket.restore(&target.content());
+        restart(cluster).await;
+        let notes = "CREATE TABLE shop.notes AS SELECT md5(n::text) FROM generate_series(1, 5000) n";
+        assert_eq!(ask(cluster, notes).await, "");
+        cluster.sleep(10 * SECOND).await;
+        for records in 1..=2 {
+            for folder in ["cluster/backup/", "cluster/backup-copy/"] {
+                cluster.bucket.keys(folder)[..records].iter().for_each(|key| _ = cluster.bucket.lose(key));
+            }
+            restart(cluster).await;
+            assert_eq!(ask(cluster, "SELECT count(DISTINCT md5) FROM shop.notes").await, "5000");
+        }
+    });
+}
+
 /// Both databases have entries in the dead node's log. The one that cannot be opened still has its own in the end.
 #[test]
 fn a_damaged_database_keeps_no_rows_of_its_neighbours_in_a_dead_log() {

@@ -233,14 +233,16 @@ impl Target {
             };
             installed_as(key).is_some() || keys::uploader_of(key).is_some_and(is_of_later_epoch)
         };
-        let list = async |folder: String| {
-            let listed = self.bucket.list(&folder, None).await.into_iter().map(|it| it.key);
-            Vec::from_iter(listed.filter(is_uncommitted))
+        let list = async |hash: u8| {
+            let listed = self.bucket.list(&format!("{hash:02x}"), None).await.into_iter().map(|it| it.key);
+            Vec::from_iter(listed.filter(|key| is_uncommitted(key) || keys::shows_service(key)))
         };
-        let folders =
-            (0..=u8::MAX).flat_map(|hash| ["backup", "pages"].map(|it| format!("{hash:02x}/{it}/")));
-        let listings = Vec::from_iter(folders.map(list));
+        let listings = Vec::from_iter((0..=u8::MAX).map(list));
         let left = stream::iter(listings).buffer_unordered(INSTALLS_AT_ONCE).concat().await;
+        // The bucket may have lost the next record, years after nodes began to upload.
+        if left.iter().any(|key| keys::shows_service(key)) {
+            return;
+        }
         // Nodes upload in those later epochs too, but none does before the next record exists.
         if self
             .read_newest()
