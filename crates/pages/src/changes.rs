@@ -70,6 +70,11 @@ impl Changes {
         closed.chain(open).collect()
     }
 
+    pub(crate) fn stamps(&self) -> impl Iterator<Item = Stamp> {
+        let blocks = self.blocks.iter().map(|block| &block[..]).chain([&self.open_block[..]]);
+        blocks.flat_map(each).map(|(stamp, _)| stamp)
+    }
+
     pub fn packed(&self) -> Bytes {
         let blocks = self.blocks.iter().map(|block| &block[..]).chain([&self.open_block[..]]);
         blocks.collect::<Vec<_>>().concat().into()

@@ -77,7 +77,7 @@ pub use pack::{Member, Pack, PackName, Packer, Spot, members_in};
 pub use page::{PAGE_FOOTPRINT, PAGE_SIZE};
 pub use past::{Past, Replay};
 pub use pin::{Pin, Pinned, pin_of_receipt};
-pub use rows::{Rows, in_transaction, without_rows};
+pub use rows::{FoundRows, Rows, in_transaction, without_rows};
 pub use staging::{Staging, is_staged};
 pub use standby::Standby;
 pub use store::{CacheConfig, CacheStats, PageStore};

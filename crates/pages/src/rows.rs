@@ -101,22 +101,36 @@ pub fn in_transaction(logged: &Bytes, transaction: u64) -> Bytes {
     }
 }
 
+/// The rows of a shard's changes in some span of time.
+pub struct FoundRows {
+    pub rows: Vec<Rows>,
+    /// Up to this moment they are lost, with a damaged database that was dropped. Otherwise it is zero.
+    pub lost_through: Stamp,
+}
+
+/// A history whose first change has stamp 1 begins with a stand-in, which says nothing of the time before its second.
+fn lost_through(mut stamps: impl Iterator<Item = Stamp>) -> Stamp {
+    if stamps.next() == Some(1) { stamps.next().unwrap_or(Stamp::MAX) } else { 0 }
+}
+
 impl Past {
     /// Those of all changes after `moment`, unless some of these have left memory.
-    pub fn recent_rows(&self, moment: Stamp) -> Option<Vec<Rows>> {
-        self.newest
-            .as_ref()
-            .is_none_or(|newest| newest.era.stamp <= moment)
-            .then(|| self.changes.rows_after(moment))
+    pub fn recent_rows(&self, moment: Stamp) -> Option<FoundRows> {
+        self.newest.as_ref().is_none_or(|newest| newest.era.stamp <= moment).then(|| FoundRows {
+            rows: self.changes.rows_after(moment),
+            lost_through: lost_through(self.changes.stamps()),
+        })
     }
 
     /// Otherwise, those from `moment` to the next snapshot, and that one's stamp.
-    pub async fn stored_rows(&self, moment: Stamp) -> Result<(Vec<Rows>, Stamp), PageError> {
+    pub async fn stored_rows(&self, moment: Stamp) -> Result<(FoundRows, Stamp), PageError> {
         let newest = self.newest.as_ref().expect("only a snapshot takes changes out of memory");
         let next = Stretch::find(newest, moment).await?.next.expect("the moment is before the newest");
-        let later = next.changes().await?.into_iter().filter(|(stamp, _)| *stamp > moment);
+        let changes = next.changes().await?;
+        let lost_through = lost_through(changes.iter().map(|(stamp, _)| *stamp));
+        let later = changes.into_iter().filter(|(stamp, _)| *stamp > moment);
         let rows = later.filter_map(|(stamp, logged)| Rows::of(stamp, &logged, Bytes::copy_from_slice));
-        Ok((rows.collect(), next.era.stamp))
+        Ok((FoundRows { rows: rows.collect(), lost_through }, next.era.stamp))
     }
 }
 

@@ -10,7 +10,7 @@ use bucket::{Bucket, Class};
 use front::{Commit, Window};
 use futures::{StreamExt, TryStreamExt, stream};
 use host::{Host, Instant, Map, POLL_EVERY, TICK};
-use pages::{PageError, Rows};
+use pages::{FoundRows, PageError, Rows};
 use parking_lot::Mutex;
 use protocol::{GroupId, Log, ShardId, Ticket, Timestamp, keys};
 use sql::{DatabaseId, feed::Patterns};
@@ -51,7 +51,7 @@ const COMMIT_BYTES: usize = 100;
 /// A shard's rows from one moment to another.
 struct Stretch {
     moments: std::ops::Range<u64>,
-    rows: Vec<Rows>,
+    found: FoundRows,
     bytes: usize,
 }
 
@@ -259,14 +259,18 @@ impl Feeder {
         self.health.within_deadline(shard.witnessed.wait()).await?;
         let mut stretches = 0..MOST_STRETCHES;
         while reached < gathering.lock().through {
-            if let Some(rows) = shard.with_past(|past| past.recent_rows(reached)) {
+            if let Some(FoundRows { rows, lost_through }) = shard.with_past(|past| past.recent_rows(reached))
+            {
+                expect_rows(&shard.id, is_wanted && lost_through > reached)?;
                 gathering.lock().add(&shard.id, &rows, is_wanted);
                 break;
             } else if stretches.next().is_none() {
                 gathering.lock().end_by(reached);
                 break;
             }
-            let Stretch { moments, rows, .. } = &*Box::pin(self.stretch(shard, reached, through)).await?;
+            let Stretch { moments, found: FoundRows { rows, lost_through }, .. } =
+                &*Box::pin(self.stretch(shard, reached, through)).await?;
+            expect_rows(&shard.id, is_wanted && *lost_through > reached)?;
             gathering.lock().add(
                 &shard.id,
                 &rows[rows.partition_point(|it| it.stamp <= reached)..],
@@ -284,13 +288,14 @@ impl Feeder {
             *used_at = self.host.now();
             return Ok(stretch.clone());
         }
-        let (rows, end) = match self.health.within_deadline(shard.past().stored_rows(after)).await? {
+        let (found, end) = match self.health.within_deadline(shard.past().stored_rows(after)).await? {
             Ok(stored) => stored,
             Err(error) => return Err(self.judge_loss(&shard.id, after, error).await),
         };
-        let bytes = COMMIT_BYTES + rows.iter().map(|rows| COMMIT_BYTES + rows.size_in_bytes()).sum::<usize>();
+        let bytes =
+            COMMIT_BYTES + found.rows.iter().map(|rows| COMMIT_BYTES + rows.size_in_bytes()).sum::<usize>();
         let (stretch, kept) =
-            (Arc::new(Stretch { moments: after..end, rows, bytes }), &mut *self.kept.lock());
+            (Arc::new(Stretch { moments: after..end, found, bytes }), &mut *self.kept.lock());
         kept.bytes -= kept.stretches.remove(&shard.id).map_or(0, |(earlier, _)| earlier.bytes);
         let may_be_cut = end > through.0 || bytes > MOST_BYTES_OF_ONE;
         if may_be_cut && kept.bytes + bytes <= MOST_KEPT_BYTES.min(self.shared.budget.dirty / 4) {
@@ -328,8 +333,21 @@ impl Feeder {
     }
 }
 
+/// To go on without them would give only the other halves of that database's payments.
+fn expect_rows(shard: &ShardId, are_lost: bool) -> Result<(), Refusal> {
+    if !are_lost {
+        return Ok(());
+    }
+    let problem = format!(
+        "database \"{shard}\" was damaged, and DROP DATABASE has given up changes that this slot has yet to send. \
+         Make the slot again, and copy the tables afresh"
+    );
+    Err(Refusal::failed(SqlState::CORRUPT, problem))
+}
+
 /// Unlike fixing a moment, this does not count as a use, which would keep the shard open.
 fn has_not_changed(shard: &Shard, after: u64) -> bool {
     let state = shard.state.lock();
-    state.tenure == Tenure::Serving && !state.awaits_copy && state.history.tip_stamp().0 <= after
+    let is_known = !state.awaits_copy && !sql::is_condemned(state.history.tip_state());
+    state.tenure == Tenure::Serving && is_known && state.history.tip_stamp().0 <= after
 }

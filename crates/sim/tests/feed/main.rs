@@ -1,6 +1,7 @@
 //! What a replication slot may cost, show and keep.
 
 mod lives;
+mod losses;
 mod membership;
 #[path = "../one_node/mod.rs"]
 mod one_node;
