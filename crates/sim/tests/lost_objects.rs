@@ -1397,6 +1397,41 @@ fn a_damaged_database_keeps_no_rows_of_its_neighbours_in_a_dead_log() {
     });
 }
 
+/// One bit is wrong in the segment that they share.
+#[test]
+fn a_damaged_frame_keeps_no_rows_of_its_neighbours_in_its_segment() {
+    const CARDS: [&str; 2] = ["q7Zr4Kx9Wm2Tb8Vd5Hn3", "Lp6Yc1Fs0Gj3Ue9Aw4Ro"];
+    on_one_node(20 * SECOND, async |cluster| {
+        cluster.sleep(60 * SECOND).await;
+        assert_eq!(ask(cluster, "ALTER SYSTEM SET bucketbound.retention = '2s'").await, "");
+        for (name, card) in ["shop", "mill"].into_iter().zip(CARDS) {
+            assert_eq!(
+                ask(cluster, &format!("CREATE TABLE {name}.cards AS SELECT '{card}' AS card")).await,
+                ""
+            );
+        }
+        let find = |card: &str| {
+            let place = |body: &Bytes| body.windows(card.len()).position(|it| it == card.as_bytes());
+            cluster.bucket.content().into_iter().find_map(|(key, body)| Some((key, place(&body)?)))
+        };
+        assert!(cluster.until(5 * SECOND, async || cluster.bucket.keys("/log/").is_empty()).await);
+        crash(cluster, Vec::new()).await;
+        let (whole, (segment, at)) = (cluster.bucket.content(), find(CARDS[0]).unwrap());
+        assert_eq!(find(CARDS[1]).unwrap().0, segment);
+        let mut flipped = whole[&segment].to_vec();
+        flipped[at] ^= 1;
+        put_back(cluster, &segment, &[(segment.clone(), flipped.into())].into());
+        restart(cluster).await;
+        assert_eq!(ask(cluster, "DROP DATABASE mill").await, "");
+        assert!(cluster.until(900 * SECOND, async || find(CARDS[1]).is_none()).await, "the card stays");
+        assert!(ask(cluster, BALANCE).await.contains(&segment));
+
+        put_back(cluster, &segment, &whole);
+        restart(cluster).await;
+        assert_eq!(ask(cluster, "TABLE shop.cards").await, CARDS[0]);
+    });
+}
+
 /// The neighbour has been written and can have no snapshot, so the group cannot be handed over.
 #[test]
 fn a_closed_database_is_dropped_for_good_beside_a_damaged_neighbour() {

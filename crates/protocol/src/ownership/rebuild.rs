@@ -250,7 +250,7 @@ impl<S: Snapshots, P: RecoveryPeers> Rebuild<'_, S, P> {
 
     async fn entries(&self, sealed: &SealedLog, epoch: Epoch, after: Version) -> Result<Vec<Entry>, Damage> {
         let entries = sealed.entries(self.bucket, self.shard, epoch, after).await;
-        if let Err(Damage::Missing(_)) = entries {
+        if entries.is_err() {
             self.recovery.forget(sealed.writer);
             let trimmed = Box::pin(self.recovery.index_after(sealed)).await;
             if let Some(trimmed) = trimmed.filter(|it| it.last_of(self.shard).is_some()) {

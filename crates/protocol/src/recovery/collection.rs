@@ -71,6 +71,8 @@ impl LogRecovery {
             index.values().flatten().any(|chunk| chunk.segment == name.id)
                 || point.unread.iter().any(|(object, _)| *object == Unread::Segment(name))
         });
+        let mut damaged = segments.clone();
+        damaged.retain(|&name| point.unread.iter().all(|(object, _)| *object != Unread::Segment(name)));
         if !frames.is_empty() {
             let (name, chunks, body) = segment::encode(self.host.random(), &frames);
             bucket.put(&keys::segment(writer, name.id), body).await;
@@ -83,6 +85,12 @@ impl LogRecovery {
             return false;
         }
 
+        // All that could be read of these has moved to the new segment.
+        for name in damaged {
+            let chunks = point.sealed_index.iter().flat_map(|index| index.values().flatten());
+            let needed = Vec::from_iter(chunks.filter(|chunk| chunk.segment == name.id).cloned());
+            segment::blank_all_but(bucket, writer, name, &needed).await;
+        }
         let batches = point.unread.iter().filter_map(|(object, _)| match object {
             Unread::Batch(position) => Some(keys::position(writer, *position)),
             Unread::Segment(_) => None,

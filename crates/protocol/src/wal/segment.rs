@@ -138,6 +138,26 @@ pub(crate) async fn read_chunk(
     found.map(|pieces| decode_chunk(&key, chunk, pieces.concat().into())).transpose()
 }
 
+/// Zeroes all of a damaged segment but its index and the `needed` chunks. Its earlier version still mends it.
+pub(crate) async fn blank_all_but(
+    bucket: &Bucket,
+    writer: IncarnationId,
+    name: SegmentName,
+    needed: &[Chunk],
+) {
+    let key = keys::segment(writer, name.id);
+    let Some(body) = bucket.get_sized(&key, u64::MAX).await else { return };
+    let mut blanked = vec![0; body.len()];
+    for Range { start, end } in needed.iter().map(Chunk::range).chain(Some(0..name.index_length)) {
+        let range = body.len().min(start as usize)..body.len().min(end as usize);
+        blanked[range.clone()].copy_from_slice(&body[range]);
+    }
+    // What was damaged only on its way to us must not be stored.
+    if body != blanked && bucket.get_sized(&key, body.len() as u64).await == Some(body) {
+        bucket.put(&key, blanked.into()).await;
+    }
+}
+
 /// Decodes a whole segment for the audit. Only a truncation point records where the index ends, and there
 /// may be none for this segment, so we search for the header of the first frame.
 pub(crate) fn decode(key: &str, id: u64, body: &Bytes) -> Result<Vec<Entry>, Corrupt> {
