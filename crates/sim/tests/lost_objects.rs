@@ -1307,6 +1307,27 @@ fn a_damaged_database_is_left_out_if_the_backup_has_only_the_drop_of_its_name() 
 }
 
 #[test]
+fn a_database_that_is_damaged_in_both_buckets_stops_no_backup_of_the_others() {
+    for has_changed in [false, true] {
+        on_one_node(SECOND, async |cluster| {
+            let target = a_target_with_one_backup(cluster).await;
+            let copy = target.keys("/shop/image/").remove(0);
+            target.plant(&copy);
+            let change = if has_changed { PAYMENT } else { "UPDATE mill.balance SET cents = 130" };
+            assert_eq!(ask(cluster, change).await, "");
+            lose_newest_snapshot(cluster).await;
+            assert!(matches!(back_up(cluster, &target, 300 * SECOND).await, Ok(true)));
+            let content = target.content();
+            assert_eq!(restore(cluster, &target, &["TABLE mill.balance".into()]).await.unwrap(), ["130"]);
+            cluster.sleep(SECOND).await;
+            target.restore(&content);
+            let heard = restore(cluster, &target, &[BALANCE.into()]).await.unwrap_err();
+            assert!(heard.contains(if has_changed { "does not exist" } else { &copy }), "{heard}");
+        });
+    }
+}
+
+#[test]
 fn a_backup_refuses_a_source_that_has_gone_back_to_before_one_of_its_databases() {
     on_one_node(SECOND, async |cluster| {
         crash(cluster, Vec::new()).await;

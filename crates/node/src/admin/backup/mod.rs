@@ -159,13 +159,20 @@ impl Backup {
         let (unchanged, names): (Vec<_>, Vec<_>) =
             names.into_iter().partition(|(shard, changed_at)| *changed_at == Some(last.known(shard)));
         let (total, done) = (names.len() as u64, AtomicU64::new(0));
-        let copy = async |(shard, _): (ShardId, _)| {
+        let copy = async |(shard, changed_at): (ShardId, _)| {
             let (copied, damage) = match self.insist(&shard, moment, last).await {
                 // Without the roles, the others could not be served as they were.
                 Err(error @ (BackupError::Damage(_) | BackupError::Unreadable(_)))
                     if *shard.0 != *ROLES_DATABASE =>
                 {
-                    (self.leave_out(&shard, last, &error).await?, Some(error.to_string()))
+                    let in_target = last
+                        .unsound
+                        .get(&shard)
+                        .map(|it| format!(". Its copy in the target is damaged too: {it}"));
+                    (
+                        self.leave_out(&shard, changed_at, last, &error).await?,
+                        Some(format!("{error}{}", in_target.unwrap_or_default())),
+                    )
                 }
                 copied => (copied?, None),
             };
@@ -187,8 +194,10 @@ impl Backup {
             }
             damaged.left_out.extend(damage.map(|damage| (shard, damage)));
         }
-        if let Some((_, damage)) =
-            last.unsound.iter().find(|(it, _)| record.databases[it].record < record.number)
+        if let Some((_, damage)) = last
+            .unsound
+            .iter()
+            .find(|(it, _)| record.databases[it].record < record.number && !damaged.left_out.contains_key(it))
         {
             return Err(damage.clone().into());
         }
@@ -224,12 +233,14 @@ impl Backup {
     async fn leave_out(
         &self,
         shard: &ShardId,
+        changed_at: Option<Timestamp>,
         last: &Last,
         damage: &BackupError,
     ) -> Result<Option<Staged>, BackupError> {
-        if last.absent.contains(shard) {
+        // A damaged copy that is up to date stays, since it may be the easier of the two to mend.
+        if last.absent.contains(shard) || changed_at == Some(last.record.last_change_of(shard)) {
             Ok(None)
-        } else if last.record.last_change_of(shard) == Timestamp::default() {
+        } else if last.known(shard) == Timestamp::default() {
             self.stage(shard, Timestamp::default(), Image::empty(), last).await.map(Some)
         } else {
             Err(BackupError::LastGoodCopy(shard.clone(), damage.to_string()))
