@@ -203,7 +203,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [Restarts on a narrow bucket, and on one partition](restarts-on-a-narrow-bucket.md) | open |
 | storage | [A COPY of scattered keys outgrows its node](bug-a-spilling-copy-kept-unchanged-pages.md) | open |
 | storage | [A tiny node outgrows its memory](bug-a-tiny-node-outgrows-its-memory.md) | open |
-| storage | [Four cases that the fixes for damage and erasure left](bug-what-damage-and-size-still-keep.md) | open |
+| storage | [Cases that the fixes for damage and erasure left](bug-what-damage-and-size-still-keep.md) | open |
 | history | [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md) | open |
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
 | sql | [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md) | open |
@@ -318,6 +318,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [A backup replaced its last good copy of a damaged database with an empty stand-in](bug-a-backup-took-a-stand-in-for-a-database.md) | fixed |
 | history | [A damaged database kept its neighbours' erased rows in a dead node's log](bug-a-damaged-neighbour-kept-erased-rows.md) | fixed |
 | history | [A pack whose table was damaged was never deleted](bug-a-damaged-pack-was-never-deleted.md) | fixed |
+| history | [The feed gave half a payment once a damaged database was dropped](bug-a-dropped-damaged-database-halved-the-feeds-payments.md) | fixed |
 | history | [A drop that could never commit gave up a damaged database, and its objects went at once](bug-a-failed-drop-gives-up-a-damaged-database.md) | fixed |
 | history | [What a killed backup had staged could never be erased](bug-a-killed-backup-kept-erased-rows.md) | fixed |
 | history | [A longer retention brought back moments that had been refused](bug-a-longer-retention-brought-back-erased-rows.md) | fixed |
@@ -334,6 +335,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [A stream's read stood still while it waited for something else](bug-a-streams-read-stood-still.md) | fixed |
 | history | [A transaction that could not move read behind the position that it was told](bug-a-transaction-that-cannot-move-reads-behind-its-position.md) | fixed |
 | history | [An erased merchant's rows stayed in the bucket, and in exports](bug-an-erased-merchant-stays.md) | fixed |
+| history | [A database that was damaged in both buckets stopped every backup](bug-damage-in-both-buckets-stopped-every-backup.md) | fixed |
 | history | [Debezium missed the commits between its snapshot and its stream](bug-debezium-missed-commits-after-its-snapshot.md) | fixed |
 | history | [Debezium published 0 for NULL after DROP NOT NULL](bug-debezium-turned-null-into-zero.md) | fixed |
 | history | [Dropping a merchant's slot dropped the fleet's](bug-dropping-a-merchants-slot-dropped-the-fleets.md) | fixed |

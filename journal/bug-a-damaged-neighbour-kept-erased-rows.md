@@ -9,6 +9,9 @@ Kind: bug. Area: history. Status: fixed.
 **Fix.** After ten rounds of asking, about five minutes, the log is *trimmed*. The entries of those that still wait are copied to a new segment, a new final truncation point names only that, and the rest is deleted.
 An object that cannot be read stays if one of them needs it. A reader whose index is older misses a segment, and then looks for a later point. It waits for format 13, since an earlier build takes every later point to be empty.
 
+An independent test of that fix, run by a model, flipped one bit in one database's frame. The whole segment then stayed, with its neighbours' rows. It is now stored again with zeros in all but its index and the unreadable chunks,
+once two reads agree. Its earlier version still mends it: `a_damaged_frame_keeps_no_rows_of_its_neighbours_in_its_segment`. If the index is what is damaged, nothing says which bytes are whose, and all stay.
+
 **Two more ways in which erased rows stayed.**
 
 - An expiry counted as finished though the bucket had refused some DELETEs. They were tried again only from memory, so a restart put them off until the next look, up to a day later. It now counts as unfinished.

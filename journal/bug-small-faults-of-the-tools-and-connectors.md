@@ -3,8 +3,8 @@
 Kind: bug. Area: operations. Status: open.
 
 They were found by independent tests of the tools and connectors, run by models. Only the one about two buckets is newer than a3d88760, which passed over that damage in silence. No fix has been tried, and none has a test yet.
+The last was found by reading, and the others by independent tests of the tools and connectors, run by models. No fix has been tried, and none has a test yet.
 
 | How it shows | Cause | What is left to try |
 |---|---|---|
 | After the cluster's key is changed, `backup` refuses its target | The key's fingerprint is how a target knows its source | Give the cluster an identity of its own |
-| A database that is damaged in both buckets stops every backup, and the error says that the target has its last good copy | `leave_out` does not look at what the check of the target has found | Leave such a database out, and name both damages |

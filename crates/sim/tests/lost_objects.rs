@@ -1374,18 +1374,16 @@ fn what_a_killed_backup_has_left_goes_when_its_target_is_served() {
 fn a_restored_cluster_keeps_its_pages_though_it_loses_the_records_of_its_restore() {
     on_one_node(SECOND, async |cluster| {
         let target = a_target_with_one_backup(cluster).await;
-        crash(cluster, Vec::new()).await;
-        cluster.bucket.restore(&target.content());
-        restart(cluster).await;
-        let notes = "CREATE TABLE shop.notes AS SELECT md5(n::text) FROM generate_series(1, 5000) n";
-        assert_eq!(ask(cluster, notes).await, "");
-        cluster.sleep(10 * SECOND).await;
+        let notes =
+            "SELECT 1; CREATE TABLE shop.notes AS SELECT md5(n::text) FROM generate_series(1, 5000) n";
+        restore(cluster, &target, &[notes.into()]).await.unwrap();
         for records in 1..=2 {
+            cluster.sleep(SECOND).await;
             for folder in ["cluster/backup/", "cluster/backup-copy/"] {
-                cluster.bucket.keys(folder)[..records].iter().for_each(|key| _ = cluster.bucket.lose(key));
+                target.keys(folder)[..records].iter().for_each(|key| _ = target.lose(key));
             }
-            restart(cluster).await;
-            assert_eq!(ask(cluster, "SELECT count(DISTINCT md5) FROM shop.notes").await, "5000");
+            let count = "SELECT count(DISTINCT md5) FROM shop.notes".into();
+            assert_eq!(restore(cluster, &target, &[count]).await.unwrap(), ["5000"]);
         }
     });
 }

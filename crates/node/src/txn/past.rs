@@ -199,7 +199,8 @@ impl Past {
                 reply => return Err(Refusal::unexpected(reply)),
             }
         };
-        let changed_at = Some(Timestamp(shard.past().stamp())).filter(|&stamp| stamp <= moment);
+        let changed_at = Some(Timestamp(shard.past().stamp()))
+            .filter(|&stamp| stamp <= moment && !sql::is_condemned(&version.state));
         Ok(Reply::Exists(proof.covers(Existence { exists, changed_at, ..Existence::default() })))
     }
 

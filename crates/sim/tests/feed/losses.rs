@@ -12,9 +12,10 @@ fn a_slot_stops_if_it_lacks_changes_that_a_drop_has_given_up_and_otherwise_goes_
             assert_eq!(fleet(CREATE).await, "slot");
             let payment = "INSERT INTO shop.balance VALUES (-1); INSERT INTO mill.balance VALUES (1)";
             assert_eq!(ask(cluster, payment).await, "");
+            assert_eq!(ask(cluster, "INSERT INTO mill.balance VALUES (0)").await, "");
             cluster.sleep(60 * SECOND).await;
             if !is_behind {
-                assert_eq!(fleet(INSERTS).await, "2");
+                assert_eq!(fleet(INSERTS).await, "3");
             }
             cluster.bucket.lose(&cluster.bucket.keys("/shop/image/")[0]);
             restart(cluster).await;
