@@ -6,7 +6,8 @@ Kind: bug. Area: history. Status: fixed.
 
 **Cause.** Such a drop begins the shard's history again from a stand-in. Its past has no rows, which passed for no change.
 
-**Fix.** A history that begins with a stand-in says nothing of the time before its second change, and a window that begins earlier gets XX001. That change is usually the drop, which would stop every slot.
-So if the record says when the database last changed, the stand-in gets an idle change with that stamp, and a slot that is past it goes on. So does one whose publication leaves the database out. No format changes.
+**Fix.** A history that begins with a stand-in says nothing of the time before its drop, and a window that begins earlier gets XX001, unless its publication leaves the database out. No format changes.
 
-**Test.** `a_slot_stops_if_it_lacks_changes_that_a_drop_has_given_up_and_otherwise_goes_on`.
+We also gave the stand-in an idle change with the stamp of the database's last real one, so that a slot that was past it could go on. But the drop itself must now be sent, with tables that nobody can name, so that slot stops anyway. It was taken out.
+
+**Test.** `a_slot_stops_before_a_payment_of_which_a_drop_has_given_up_one_half`.

@@ -161,13 +161,6 @@ impl Encoder {
     }
 }
 
-impl crate::Image {
-    /// A delta that leaves it as it is. Unlike an empty one, it takes a place in its history.
-    pub fn idle_delta(&self) -> Bytes {
-        Encoder::new(self.page_count(), self.page_count()).bytes.into()
-    }
-}
-
 fn push_range(out: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
     out.extend((offset as u16).to_le_bytes());
     out.extend((bytes.len() as u16).to_le_bytes());

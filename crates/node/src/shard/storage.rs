@@ -46,9 +46,8 @@ impl Snapshots for Snapshotted<'_> {
         Ok(Opened { state: (archive, image), version })
     }
 
-    fn stand_in(&self) -> [Bytes; 2] {
-        let image = sql::condemned();
-        [image.delta_from(&Image::empty()), image.idle_delta()]
+    fn stand_in(&self) -> Bytes {
+        sql::condemned().delta_from(&Image::empty())
     }
 
     async fn unstage(&self, shard: &ShardId, logged: Bytes) -> Result<Bytes, Damage> {

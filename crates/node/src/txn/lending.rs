@@ -176,12 +176,10 @@ impl Lending {
         known: Timestamp,
         effort: &mut Effort,
     ) -> Result<Reply, Refusal> {
-        let (proof, version) = self.past.fix(shard, moment).await?;
-        let is_stand_in = sql::is_condemned(&version.state);
-        drop(version);
+        let (proof, _) = self.past.fix(shard, moment).await?;
         let changed_at = self.health.within_deadline(shard.past().last_change(moment.0)).await?;
         let changed_at = Timestamp(changed_at.map_err(|error| effort.lose(error))?);
-        if changed_at == known && !is_stand_in {
+        if changed_at == known {
             return Ok(Reply::BackedUp(proof.covers(None)));
         }
         let (_, recalled) = self.past.recall(shard, moment, part.tenant(), effort).await?;

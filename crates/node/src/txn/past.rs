@@ -199,8 +199,7 @@ impl Past {
                 reply => return Err(Refusal::unexpected(reply)),
             }
         };
-        let changed_at = Some(Timestamp(shard.past().stamp()))
-            .filter(|&stamp| stamp <= moment && !sql::is_condemned(&version.state));
+        let changed_at = Some(Timestamp(shard.past().stamp())).filter(|&stamp| stamp <= moment);
         Ok(Reply::Exists(proof.covers(Existence { exists, changed_at, ..Existence::default() })))
     }
 

@@ -47,8 +47,8 @@ pub trait Snapshots: Sync {
         epoch: Epoch,
     ) -> impl Future<Output = Result<Opened<Self::State>, Damage>> + Send;
 
-    /// The delta that turns the empty shard into the stand-in for one that is to be dropped, and one that leaves that as it is.
-    fn stand_in(&self) -> [Bytes; 2];
+    /// The delta that turns the empty shard into the stand-in for one that is to be dropped.
+    fn stand_in(&self) -> Bytes;
 
     /// Turns the delta in a log entry into the full change. The entry of a large change holds only the
     /// names of the objects in which it was staged.
@@ -131,7 +131,7 @@ impl<S: Snapshots, P: RecoveryPeers> Rebuild<'_, S, P> {
                 self.recovery.fence(holder).await;
             }
         }
-        self.stand_in(record, self.epoch).await
+        self.stand_in().await
     }
 
     async fn resolve(&self, record: &Record) -> Result<Record, Damage> {
@@ -220,7 +220,7 @@ impl<S: Snapshots, P: RecoveryPeers> Rebuild<'_, S, P> {
             let start = Version { epoch, counter: 0 };
             if entries.iter().any(|entry| entry.base == start) {
                 let (chain, version) = replay(start, entries.into_iter()).ok()?;
-                let mut rebuilt = Rebuilt { version, ..self.stand_in(record, epoch).await? };
+                let mut rebuilt = Rebuilt { version, ..self.stand_in().await? };
                 rebuilt.changes.extend(self.unstage(chain).await.ok()?);
                 return Some(rebuilt);
             }
@@ -229,14 +229,12 @@ impl<S: Snapshots, P: RecoveryPeers> Rebuild<'_, S, P> {
     }
 
     /// It has always been there, or a reader of the past would be told that there was no such shard.
-    /// If we know when the shard last changed before it was `abandoned`, a second change says so. A feed that is past that lacks nothing.
-    async fn stand_in(&self, record: &Record, abandoned: Epoch) -> Option<Rebuilt<S::State>> {
-        let snapshot = self.snapshots.open(self.shard, &Record::default(), self.epoch).await.ok()?;
-        let mut earlier = record.clone();
-        earlier.logs.retain(|&(epoch, _)| epoch < abandoned);
-        let stamps = [Timestamp(1)].into_iter().chain(earlier.known().map(|known| known.changed_at));
-        let change = |(stamp, delta): (_, Bytes)| Recovered { stamp, logged: delta.clone(), delta };
-        let changes = stamps.zip(self.snapshots.stand_in()).map(change).collect();
+    async fn stand_in(&self) -> Option<Rebuilt<S::State>> {
+        let (snapshot, delta) = (
+            self.snapshots.open(self.shard, &Record::default(), self.epoch).await.ok()?,
+            self.snapshots.stand_in(),
+        );
+        let changes = vec![Recovered { stamp: Timestamp(1), logged: delta.clone(), delta }];
         Some(Rebuilt { snapshot, changes, version: Version { epoch: self.epoch, counter: 0 } })
     }
 
