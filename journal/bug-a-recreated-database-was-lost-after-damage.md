@@ -19,9 +19,13 @@ A restart before the next snapshot gave XX001. And once the old manifest had lef
 - A snapshot that needs no page of the one before is published though that one's manifest cannot be read.
 - An expiry that fails asks for the horizon to pass the shard's last change. An idle cluster used to leave it where the damage was.
 
-Until the next snapshot, [the new database still needs the old one's manifest](bug-what-damage-and-size-still-keep.md). We first cured that too: if a shard could not be rebuilt and its logs held a drop,
+Until the next snapshot, the new database still needed the old one's manifest. We first cured that too: if a shard could not be rebuilt and its logs held a drop,
 a stand-in took the place of all before the drop. An independent test of that fix, run by a model, showed that it was worse than the bug. One missing object made a node give up a dropped database's past
-unasked and for good, with no key named, and the fleet's feed gave half a payment. So it was taken out, and `storm_of_lives` now waits for that snapshot.
+unasked and for good, with no key named, and the fleet's feed gave half a payment. So it was taken out.
+
+Now the owner reads the old manifest again before it acknowledges the drop. If that fails it publishes a snapshot, which keeps the link, and waits until a truncation point names it: `a_new_database_does_not_need_the_manifest_that_its_open_namesake_had_lost`.
+After a drop across databases, the first write to that database alone does so. That is one GET for each drop, and one more look at the shard's state for each write. A snapshot at every drop would have added two seconds to each.
+A manifest that is lost only after the drop is like any object of the log: it is needed until the next snapshot, and the error names it.
 
 **Cost.** The group pauses for a handover, about a quarter of a second, at the first such drop in an epoch.
 

@@ -1489,8 +1489,7 @@ fn a_closed_database_is_dropped_for_good_beside_a_damaged_neighbour() {
 
 /// Its owner had read the manifest before it was lost, so the new database's entries follow that snapshot.
 #[test]
-#[should_panic(expected = "it needs its predecessor")]
-fn known_bug_a_new_database_needs_the_old_ones_manifest_until_its_first_snapshot() {
+fn a_new_database_does_not_need_the_manifest_that_its_open_namesake_had_lost() {
     on_one_node(20 * SECOND, async |cluster| {
         cluster.sleep(60 * SECOND).await;
         cluster.bucket.lose(&cluster.bucket.keys("/shop/image/")[0]);
