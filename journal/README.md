@@ -479,6 +479,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [An advisory lock was taken from a session on a node that had just joined](bug-lock-is-taken-from-a-new-node.md) | fixed |
 | sessions | [A session went on without its advisory lock or its temporary tables](bug-lost-hold-goes-unnoticed.md) | fixed |
 | sessions | [MOVE and a CALL across databases outlasted statement_timeout](bug-move-and-call-outlasted-their-timeout.md) | fixed |
+| sessions | [Questions about idle pins could wait for a listing without end](bug-questions-about-pins-waited-for-a-listing.md) | fixed |
 | sessions | [A refused COMMIT left its block open without its writes](bug-refused-commit-keeps-its-block.md) | fixed |
 | sessions | [A transaction that ran again could go unanswered for a minute](bug-reruns-had-no-deadline.md) | fixed |
 | sessions | [Reruns on a busy database wait over 10 s for an answer](bug-reruns-queue-for-ten-seconds.md) | fixed |

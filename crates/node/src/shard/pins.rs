@@ -227,7 +227,8 @@ impl Pins {
     async fn ask_about(&self, peers: &Arc<Peers>, node: IncarnationId, tokens: Vec<Token>) {
         let ended = Set::from_iter(match peers.ask_promptly(node, Request::Ended(tokens.clone())).await {
             Some(Reply::Ended(ended)) => ended,
-            _ if self.members.is_gone(node).await => tokens,
+            // That may take a listing, and the next round of questions to all other nodes waits for ours.
+            _ if self.host.timeout(ASK_AFTER, self.members.is_gone(node)).await == Some(true) => tokens,
             _ => return,
         });
         ended.iter().for_each(|&transaction| self.bequests.forget(transaction, None));
