@@ -185,7 +185,6 @@ async fn transactions_that_run_step_by_step_do_not_queue() {
 
 /// Only new pages can go to the bucket before the commit, so it moves the table to such.
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "takes a minute"]
 async fn a_lone_copy_may_change_all_of_a_large_index() {
     let dir = tempfile::tempdir().unwrap();
     let (_cluster, mut client) = shop(options(dir.path(), 1, &["--memory", "4GiB"])).await.unwrap();

@@ -141,7 +141,9 @@ async fn hot_objects_are_fetched_at_once_and_the_others_slowly() {
     assert_eq!(node.stats().misses, misses);
     world.host.sleep(Duration::from_secs(120)).await;
     assert!(
-        fetched < 26 << 20 && node.stats().bucket_bytes_read > 29 << 20,
+        6 * fetched < 5 * node.stats().bucket_bytes_read
+            && fetched < 26 << 20
+            && node.stats().bucket_bytes_read > 29 << 20,
         "{fetched}, and {:?}",
         node.stats()
     );

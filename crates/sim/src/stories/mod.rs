@@ -421,6 +421,7 @@ pub const STORIES: &[Story] = &stories![
     sequences::a_reservation_is_undone_by_a_restore in copies::keeping_everything,
     sequences::a_rewound_reservation_finds_a_later_ceiling in stalling_trio,
     sequences::a_redefinition_outlasts_a_rewound_reservation in trio,
+    sequences::a_redefinition_outlasts_a_payment_that_runs_again in trio,
     sequences::a_replay_draws_less_than_currval_has_told in trio,
     sequences::a_sequences_past_outlives_its_owner in copies::keeping_everything,
     locks::an_advisory_lock_is_held_on_a_node_that_has_just_joined in trio,

@@ -182,6 +182,15 @@ async fn on_a_doomed_payment<'a>(
 
 /// The rewind puts back the very version that an open migration ran on, and its overlay knows of no lost value.
 pub async fn a_redefinition_outlasts_a_rewound_reservation(cluster: &Cluster) -> Step {
+    redefine_across_a_rewind(cluster, true).await
+}
+
+/// The same with no further fault, so that the payment may run again.
+pub async fn a_redefinition_outlasts_a_payment_that_runs_again(cluster: &Cluster) -> Step {
+    redefine_across_a_rewind(cluster, false).await
+}
+
+async fn redefine_across_a_rewind(cluster: &Cluster, stops_the_payment: bool) -> Step {
     let payment @ Payment { far, participant, .. } = Payment::cast(cluster)?;
     let tickets = Tickets::create(cluster, participant, far).await?;
     tickets.draw_interactively().await?;
@@ -197,9 +206,9 @@ pub async fn a_redefinition_outlasts_a_rewound_reservation(cluster: &Cluster) ->
         let drawn = clerk.query(&draw).await.map_err(|_| Halt::Astray)?;
         clerk.query("ROLLBACK").await.map_err(|_| Halt::Astray)?;
         // A payment that ran again would move the tip on. It does not if its node is gone, or its abort comes late.
-        if cluster.dice.chance(0.5) {
+        if stops_the_payment && cluster.dice.chance(0.5) {
             cluster.kill(payment.coordinator);
-        } else {
+        } else if stops_the_payment {
             let _seals = cluster.traps.stall(crate::Point::before(crate::Verb::Create, "/decision/"));
             cluster.sleep(secs(1)).await;
         }
