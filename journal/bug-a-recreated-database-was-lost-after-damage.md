@@ -25,7 +25,7 @@ unasked and for good, with no key named, and the fleet's feed gave half a paymen
 
 Now the owner reads the old manifest again before it acknowledges the drop. If that fails it publishes a snapshot, which keeps the link, and waits until a truncation point names it: `a_new_database_does_not_need_the_manifest_that_its_open_namesake_had_lost`.
 After a drop across databases, the first write to that database alone does so. That is one GET for each drop, and one more look at the shard's state for each write. A snapshot at every drop would have added two seconds to each.
-A manifest that is lost only after the drop is like any object of the log: it is needed until the next snapshot, and the error names it.
+A manifest that is lost only after the drop [is still needed](bug-what-damage-and-size-still-keep.md) until the next snapshot, for which `storm_of_lives` waits.
 
 **Cost.** The group pauses for a handover, about a quarter of a second, at the first such drop in an epoch.
 

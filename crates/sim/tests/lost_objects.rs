@@ -1524,3 +1524,64 @@ fn what_a_killed_backup_has_left_goes_when_the_next_commits() {
         assert_eq!(target.keys("/pages/"), [""; 0]);
     });
 }
+
+/// The owner has read it again at the drop, and does not look after that.
+#[test]
+#[should_panic(expected = "it needs its predecessor")]
+fn known_bug_a_new_database_needs_a_manifest_that_is_lost_after_the_drop() {
+    on_one_node(20 * SECOND, async |cluster| {
+        cluster.sleep(60 * SECOND).await;
+        drop_and_make_again(cluster).await;
+        restart_without(cluster, &cluster.bucket.keys("/shop/image/")[0]).await;
+        assert!(ask(cluster, BALANCE).await == "55", "it needs its predecessor");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the card stays")]
+fn known_bug_a_living_nodes_segment_keeps_erased_rows_beside_a_database_with_no_snapshot() {
+    const CARD: &str = "q7Zr4Kx9Wm2Tb8Vd5Hn3";
+    on_one_node(20 * SECOND, async |cluster| {
+        cluster.sleep(60 * SECOND).await;
+        assert_eq!(ask(cluster, "ALTER SYSTEM SET bucketbound.retention = '2s'").await, "");
+        let _never = cluster.traps.stall(Point::before(Verb::Create, "/shop/image/"));
+        withdraw(cluster).await;
+        assert_eq!(ask(cluster, &format!("CREATE TABLE mill.cards AS SELECT '{CARD}' AS card")).await, "");
+        assert_eq!(ask(cluster, "DROP DATABASE mill").await, "");
+        cluster.sleep(900 * SECOND).await;
+        let holds_it = |body: &Bytes| body.windows(CARD.len()).any(|it| it == CARD.as_bytes());
+        assert!(!cluster.bucket.content().values().any(holds_it), "the card stays");
+    });
+}
+
+#[test]
+#[should_panic(expected = "a staged manifest stays")]
+fn known_bug_a_backup_that_nodes_overtake_leaves_its_staged_manifests() {
+    without_snapshots(async |cluster| {
+        let target = a_target_with_one_backup(cluster).await;
+        withdraw(cluster).await;
+        let late = cluster.traps.stall(Point::before(Verb::Put, "/backup/"));
+        assert!(matches!(back_up(cluster, &target, 20 * SECOND).await, Ok(false)));
+        restore(cluster, &target, &[BALANCE.into()]).await.unwrap();
+        drop(late);
+        cluster.sleep(SECOND).await;
+        restore(cluster, &target, &[BALANCE.into()]).await.unwrap();
+        assert!(
+            target.keys("/backup/").iter().all(|key| key.starts_with("cluster/")),
+            "a staged manifest stays"
+        );
+    });
+}
+
+#[test]
+#[should_panic(expected = "the record stays damaged")]
+fn known_bug_no_backup_mends_an_earlier_record() {
+    without_snapshots(async |cluster| {
+        let target = a_target_with_one_backup(cluster).await;
+        let record = target.keys("cluster/backup/").pop().unwrap();
+        target.plant(&record);
+        let damaged = target.content().remove(&record);
+        assert!(matches!(back_up(cluster, &target, 300 * SECOND).await, Ok(true)));
+        assert!(target.content().remove(&record) != damaged, "the record stays damaged");
+    });
+}
