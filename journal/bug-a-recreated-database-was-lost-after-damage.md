@@ -23,9 +23,9 @@ Until the next snapshot, the new database still needed the old one's manifest. W
 a stand-in took the place of all before the drop. An independent test of that fix, run by a model, showed that it was worse than the bug. One missing object made a node give up a dropped database's past
 unasked and for good, with no key named, and the fleet's feed gave half a payment. So it was taken out.
 
-Now the owner reads the old manifest again before it acknowledges the drop. If that fails it publishes a snapshot, which keeps the link, and waits until a truncation point names it: `a_new_database_does_not_need_the_manifest_that_its_open_namesake_had_lost`.
-After a drop across databases, the first write to that database alone does so. That is one GET for each drop, and one more look at the shard's state for each write. A snapshot at every drop would have added two seconds to each.
-A manifest that is lost only after the drop [is still needed](bug-what-damage-and-size-still-keep.md) until the next snapshot, for which `storm_of_lives` waits.
+A second attempt had the owner read the old manifest again before it acknowledged the drop, and publish a snapshot if that failed. It cured the open bug's test, but not a loss after the drop.
+Without its wait for the next snapshot, `storm_of_lives` still gave XX001 in 6 seeds of 200. With the wait, seed 1378 left a dropped template's pages in the bucket. We did not find whether the attempt caused that or only met it, and took it out.
+The commits are "Acknowledge a drop only once its name can do without a lost manifest" and "Take out the check of a manifest at each drop", in whose parent that seed is to be traced. [The bug is open](bug-what-damage-and-size-still-keep.md).
 
 **Cost.** The group pauses for a handover, about a quarter of a second, at the first such drop in an epoch.
 

@@ -4,7 +4,7 @@ Kind: bug. Area: storage. Status: open.
 
 | What happens | What was tried, or could be | Test |
 |---|---|---|
-| A dropped database's manifest is lost, and its node dies before the next snapshot. The name gives XX001 until the manifest is put back | [The drop now reads it again](bug-a-recreated-database-was-lost-after-damage.md), which cures a loss that shows by then. Without its wait for the next snapshot, `storm_of_lives` still gave XX001 in 6 seeds of 200, which were not traced. A snapshot before every drop is acknowledged is left to try | `known_bug_a_new_database_needs_a_manifest_that_is_lost_after_the_drop` |
+| A dropped database's manifest is lost, and its node dies before the next snapshot. The name gives XX001 until the manifest is put back | [Two attempts](bug-a-recreated-database-was-lost-after-damage.md) were taken out. A snapshot before every drop is acknowledged is left to try | `known_bug_a_new_database_needs_a_manifest_that_is_lost_after_the_drop` |
 | A running node keeps a segment whole, with erased rows, while one database in it can have no snapshot | Not tried. The compactor could read back the chunks that are needed, as trimming does | `known_bug_a_living_nodes_segment_keeps_erased_rows_beside_a_database_with_no_snapshot` |
 | A backup that is still running when nodes start on its target leaves staged manifests there | Not tried. Nodes could look under `backup/` when they look for late log objects | `known_bug_a_backup_that_nodes_overtake_leaves_its_staged_manifests` |
 | No backup mends an earlier record, so `verify` keeps failing | Not tried. To delete one would free its number for a sleeping run, but its copy could overwrite it | `known_bug_no_backup_mends_an_earlier_record` |

@@ -51,11 +51,6 @@ impl Past {
         }
     }
 
-    /// That of the newest snapshot.
-    pub fn head(&self) -> Option<crate::Head> {
-        self.newest.as_ref().map(|it| crate::Head { name: it.name, bytes: it.bytes, spot: it.spot })
-    }
-
     /// That of the last change.
     pub fn stamp(&self) -> Stamp {
         self.stamp

@@ -1489,7 +1489,8 @@ fn a_closed_database_is_dropped_for_good_beside_a_damaged_neighbour() {
 
 /// Its owner had read the manifest before it was lost, so the new database's entries follow that snapshot.
 #[test]
-fn a_new_database_does_not_need_the_manifest_that_its_open_namesake_had_lost() {
+#[should_panic(expected = "it needs its predecessor")]
+fn known_bug_a_new_database_needs_the_old_ones_manifest_until_its_first_snapshot() {
     on_one_node(20 * SECOND, async |cluster| {
         cluster.sleep(60 * SECOND).await;
         cluster.bucket.lose(&cluster.bucket.keys("/shop/image/")[0]);
@@ -1522,18 +1523,6 @@ fn what_a_killed_backup_has_left_goes_when_the_next_commits() {
         assert_eq!(ask(cluster, "DROP DATABASE shop").await, "");
         assert!(matches!(back_up(cluster, &target, 300 * SECOND).await, Ok(true)));
         assert_eq!(target.keys("/pages/"), [""; 0]);
-    });
-}
-
-/// The owner has read it again at the drop, and does not look after that.
-#[test]
-#[should_panic(expected = "it needs its predecessor")]
-fn known_bug_a_new_database_needs_a_manifest_that_is_lost_after_the_drop() {
-    on_one_node(20 * SECOND, async |cluster| {
-        cluster.sleep(60 * SECOND).await;
-        drop_and_make_again(cluster).await;
-        restart_without(cluster, &cluster.bucket.keys("/shop/image/")[0]).await;
-        assert!(ask(cluster, BALANCE).await == "55", "it needs its predecessor");
     });
 }
 

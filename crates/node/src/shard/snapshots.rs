@@ -17,7 +17,7 @@ use bucket::envelope;
 use host::{Host, Instant, TICK};
 use pages::{Archive, Head};
 use parking_lot::Mutex;
-use protocol::{Durability, Holding, Log, ShardId, Summary, Timestamp, keys};
+use protocol::{Durability, Holding, Log, ShardId, Summary, Timestamp};
 use tokio::sync::{Notify, Semaphore, oneshot};
 
 use super::{
@@ -265,24 +265,6 @@ impl Snapshotter {
             return Err(Cause::Overloaded.into());
         }
         Ok(Reply::Published(self.snapshot(shard).await?.into()))
-    }
-
-    /// A successor opens the last snapshot even if that database has since been dropped, and we may be running on a manifest
-    /// that the bucket has lost. So this returns once that has been read again, or a snapshot has taken its place.
-    pub async fn secure_drop(self: &Arc<Self>, shard: &Arc<Shard>) -> Result<(), Refusal> {
-        let Some(drop) = shard.state.lock().unsecured_drop() else { return Ok(()) };
-        if let Some(head) = shard.past().head()
-            && self.shared.pages.check_manifest(&keys::shard(&shard.id), head).await.is_err()
-        {
-            self.snapshot(shard).await?;
-            self.filer.compactor.has_named(&shard.id).await;
-            if shard.state.lock().covered < Some(drop) {
-                // It came after the caller's write, and has yet to settle.
-                return Ok(());
-            }
-        }
-        shard.state.lock().secured_drop = Some(drop);
-        Ok(())
     }
 
     /// Publishes the settled version, unless our newest snapshot holds it.

@@ -98,8 +98,6 @@ pub struct State {
     pub existence_changed_at: Timestamp,
     /// No later version has dropped a database, whether or not it put another in its place.
     pub dropped_by: Option<Version>,
-    /// The last such version after which a successor is known to be able to open the shard.
-    pub secured_drop: Option<Version>,
     /// What this shard has added to the node's total of changes that no snapshot holds, as pages and as deltas.
     pub dirty_bytes: usize,
     /// Whether those bytes are counted as a bulk load's.
@@ -130,10 +128,6 @@ impl State {
     pub fn is_stuck_in_log(&self) -> bool {
         self.history.newest().counter > 0
             && (self.damage.is_some() || sql::is_condemned(&self.history.settled().state))
-    }
-
-    pub fn unsecured_drop(&self) -> Option<Version> {
-        self.dropped_by.filter(|&it| Some(it) > self.secured_drop)
     }
 
     pub fn awaits_snapshot_of_drop(&self) -> bool {
@@ -191,7 +185,6 @@ impl Shard {
             changed_since: now,
             changes_of_existence: 0,
             dropped_by: None,
-            secured_drop: None,
             dirty_bytes: 0,
             is_loaded: false,
             staged: None,

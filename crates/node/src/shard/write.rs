@@ -30,7 +30,7 @@ pub struct Writer {
     shared: Arc<Shared>,
     host: Host,
     log: Arc<Log>,
-    pub snapshotter: Arc<Snapshotter>,
+    snapshotter: Arc<Snapshotter>,
     uploads: Arc<Uploads>,
     notifier: Arc<Notifier>,
 }

@@ -19,7 +19,7 @@ use crate::{
         call::Caller,
         message::{Reply, Response},
         plan::{Heat, Packed, Results},
-        refusal::{Cause, Refusal},
+        refusal::Refusal,
     },
     shard::{state::Shard, write::Writer},
     shared::Context,
@@ -85,7 +85,6 @@ impl Parking {
         let answer = packed.map_or_else(|| Held::Large(Box::new(results)), Held::Small);
         let is_unusual = awaited.ticket.gate.is_deferred()
             || awaited.may_write && !shard.witnessed.initialized()
-            || awaited.may_write && shard.state.lock().unsecured_drop().is_some()
             || awaited.appended_bytes > Some(sql::FREE_BYTES)
             || caller.cancel.time_left(&self.host).is_some_and(|left| left < PATIENCE);
         let (heat, shard) = (shard.heat(), awaited.may_write.then_some(shard));
@@ -175,17 +174,10 @@ impl Parking {
         Ok(proof)
     }
 
-    /// Nobody may hear of a write before the lease that it was made under has a witness, or while it hangs on a dropped
-    /// database's damaged manifest.
-    pub async fn await_witness(&self, shard: &Arc<Shard>) -> Result<(), Refusal> {
+    /// Nobody may hear of a write before the lease that it was made under has a witness.
+    pub async fn await_witness(&self, shard: &Shard) -> Result<(), Refusal> {
         if !shard.witnessed.initialized() {
             Box::pin(self.health.within_deadline(shard.witnessed.wait())).await.map_err(Refusal::unknown)?;
-        }
-        if shard.state.lock().unsecured_drop().is_some() {
-            let secured =
-                Box::pin(self.health.within_deadline(self.writer.snapshotter.secure_drop(shard))).await;
-            // The write has committed, so no error may say otherwise.
-            secured.and_then(|it| it.or(Err(Cause::Moving))).map_err(Refusal::unknown)?;
         }
         Ok(())
     }
