@@ -133,6 +133,8 @@ impl Audit {
         let Some((kind, owner, number)) = keys::parse(key) else { return Ok(false) };
         let trace = self.traces.entry(owner).or_default();
         match kind {
+            // It may be of a batch whose own position has a seal, or never arrived.
+            "log" if keys::original_of(key).is_some() => drop(Parcel::decode(owner, Position(number), body)?),
             "log" => {
                 let parcel = Parcel::decode(owner, Position(number), body)?;
                 trace.positions.insert(Position(number), parcel.is_none());

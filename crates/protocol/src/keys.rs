@@ -18,7 +18,7 @@
 //! <hash>/history/<hash>/db/<shard>/image/...   snapshots, newest first (written by the page store)
 //! <hash>/pages/<hash>/db/<shard>/...    the pages of snapshots (the page store again)
 //! <hash>/pack/<group>/...               both of those, of several snapshots together, while they are young
-//! <hash>/log/<incarnation>/<position>   batches and seals
+//! <hash>/log/<incarnation>/<position>   batches and seals; from format 13 each batch has a copy, .copy
 //! <hash>/truncation/<incarnation>/<number>   truncation points; from format 13 each has a copy, .copy
 //! <hash>/roll/<incarnation>/<number>    what several points have in common; each is stored twice
 //! <hash>/milestone/<incarnation>/<position>   roughly where a log begins, should its point be lost
@@ -88,8 +88,8 @@ pub(crate) fn parse(key: &str) -> Option<(&str, IncarnationId, u64)> {
     let [_, kind, owner, name] = key.split('/').collect::<Vec<_>>()[..] else { return None };
     let owner = IncarnationId::parse(owner)?;
     let number = match kind {
-        "log" | "milestone" | "roll" => number_in(&folder(kind, owner, 0), key),
-        "truncation" => number_in(&folder(kind, owner, 0), key.strip_suffix(COPY).unwrap_or(key)),
+        "milestone" | "roll" => number_in(&folder(kind, owner, 0), key),
+        "log" | "truncation" => number_in(&folder(kind, owner, 0), key.strip_suffix(COPY).unwrap_or(key)),
         _ => u64::from_str_radix(name, 16).ok().filter(|&id| segment(owner, id) == key),
     };
     Some((kind, owner, number?))
@@ -180,6 +180,16 @@ pub fn log(writer: IncarnationId) -> String {
 
 pub(crate) fn position(writer: IncarnationId, position: Position) -> String {
     numbered(log(writer), position.0)
+}
+
+/// It is listed right after the position itself.
+pub(crate) fn copy_of_batch(writer: IncarnationId, of: Position) -> String {
+    position(writer, of) + COPY
+}
+
+/// The key of the object that this is the copy of.
+pub(crate) fn original_of(key: &str) -> Option<&str> {
+    key.strip_suffix(COPY)
 }
 
 pub(crate) fn truncation_points(writer: IncarnationId) -> String {

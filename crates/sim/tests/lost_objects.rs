@@ -319,15 +319,35 @@ fn a_lost_last_decision_is_named_if_the_recovery_of_another_log_has_heard_of_it(
     });
 }
 
-/// The bucket is then just as if the writer had died before that position arrived.
+/// Nothing that is written later says that it was stored, or whose commits it held.
 #[test]
-#[should_panic(expected = "the last batch went unmissed")]
-fn known_bug_a_lost_last_batch_undoes_its_commits() {
+fn either_copy_of_a_logs_last_batch_is_enough() {
+    for (back, is_lost) in [(0, true), (0, false), (1, true), (1, false)] {
+        without_snapshots(async |cluster| {
+            cluster.sleep(10 * SECOND).await;
+            withdraw(cluster).await;
+            let key = cluster.bucket.keys("/log/").into_iter().nth_back(back).unwrap();
+            if is_lost {
+                _ = cluster.bucket.lose(&key)
+            } else {
+                cluster.bucket.plant(&key)
+            }
+            restart(cluster).await;
+            assert_eq!(
+                [balance(cluster, "shop").await, balance(cluster, "mill").await],
+                ["70", "100"],
+                "{key}"
+            );
+        });
+    }
+}
+
+#[test]
+fn no_write_is_acknowledged_before_its_batch_has_a_copy() {
     without_snapshots(async |cluster| {
-        cluster.sleep(10 * SECOND).await;
-        withdraw(cluster).await;
-        restart_without(cluster, &cluster.bucket.keys("/log/").pop().unwrap()).await;
-        assert!(ask(cluster, BALANCE).await != "100", "the last batch went unmissed");
+        let _late = cluster.traps.stall(Point::before(Verb::Put, "/log/"));
+        let write = ask(cluster, "UPDATE shop.balance SET cents = 70");
+        assert_eq!(cluster.world.timeout(SECOND, write).await, None);
     });
 }
 
@@ -784,20 +804,6 @@ fn a_damaged_batch_of_prepares_halves_no_payment_once_it_is_restored() {
             assert_eq!(balance(cluster, &names[1]).await, payee);
         });
     }
-}
-
-/// It is the log's last, so only that batch said whose commits it held.
-#[test]
-#[should_panic(expected = "a bystander is refused")]
-fn known_bug_a_damaged_batch_stops_every_database_of_a_dead_node() {
-    without_snapshots(async |cluster| {
-        cluster.sleep(10 * SECOND).await;
-        withdraw(cluster).await;
-        let batch = cluster.bucket.keys("/log/").pop().unwrap();
-        cluster.bucket.plant(&batch);
-        restart(cluster).await;
-        assert!(!balance(cluster, "mill").await.contains(&batch), "a bystander is refused");
-    });
 }
 
 #[test]

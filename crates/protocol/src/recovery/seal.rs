@@ -12,9 +12,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bucket::{Bucket, Created, envelope::Corrupt};
+use bucket::{Bucket, Created, Listed, envelope::Corrupt};
 use futures::{StreamExt, future::join_all, stream};
-use host::Map;
+use host::{Map, Set};
 
 use crate::{
     keys,
@@ -44,8 +44,12 @@ pub(super) struct Tail {
 /// is valid only if `start` stayed the newest truncation point throughout. Below a newer one, we may have
 /// sealed a position that the writer had deleted, or report it missing.
 pub(super) async fn seal(bucket: &Bucket, writer: IncarnationId, start: Position) -> Result<Tail, Damage> {
-    let sizes = sizes_in(bucket, &keys::log(writer), start.0).await;
-    let first_free = (start.0..).find(|position| !sizes.contains_key(position)).expect("a listing is finite");
+    let folder = keys::log(writer);
+    let listed = bucket.list(&folder, keys::before(&folder, start.0).as_deref()).await;
+    let copied = listed.iter().filter_map(|it| keys::number_in(&folder, keys::original_of(&it.key)?));
+    let (copied, sizes) = (Set::from_iter(copied), sizes_of(&folder, &listed));
+    let is_free = |position: &u64| !sizes.contains_key(position) && !copied.contains(position);
+    let first_free = (start.0..).find(is_free).expect("a listing is finite");
     let last_batch = last_batch(&sizes);
     if first_free == 0 && was_truncated(bucket, writer).await {
         return Err(Damage::Missing(keys::truncation_points(writer)));
@@ -58,7 +62,15 @@ pub(super) async fn seal(bucket: &Bucket, writer: IncarnationId, start: Position
     let mut reach = start.0..likely_end + WINDOW;
     loop {
         let mut occupants = stream::iter(reach.clone())
-            .map(|position| occupy(bucket, writer, Position(position), sizes.get(&position).copied()))
+            .map(|position| {
+                occupy(
+                    bucket,
+                    writer,
+                    Position(position),
+                    sizes.get(&position).copied(),
+                    copied.contains(&position),
+                )
+            })
             .buffered(READS_AT_ONCE)
             .zip(stream::iter(reach.clone()));
         while let Some((occupant, position)) = occupants.next().await {
@@ -148,7 +160,10 @@ pub(super) async fn fence(bucket: &Bucket, writer: IncarnationId) {
 
 /// The size of each numbered object in a folder, `from` one number on.
 async fn sizes_in(bucket: &Bucket, folder: &str, from: u64) -> Map<u64, u64> {
-    let listed = bucket.list(folder, keys::before(folder, from).as_deref()).await;
+    sizes_of(folder, &bucket.list(folder, keys::before(folder, from).as_deref()).await)
+}
+
+fn sizes_of(folder: &str, listed: &[Listed]) -> Map<u64, u64> {
     listed.iter().filter_map(|it| Some((keys::number_in(folder, &it.key)?, it.size))).collect()
 }
 
@@ -184,21 +199,34 @@ async fn was_truncated(bucket: &Bucket, writer: IncarnationId) -> bool {
         && bucket.get(&keys::position(writer, Position(0))).await.is_none()
 }
 
-/// Returns the batch at `position`, or `None` if a seal is there. A free position gets our seal.
+/// Returns the batch at `position`, or `None` if a seal is there. A free position gets our seal, unless its batch has a copy.
+/// It then gets that, which is what its writer has sent, or what the bucket has lost.
 async fn occupy(
     bucket: &Bucket,
     writer: IncarnationId,
     position: Position,
     listed_size: Option<u64>,
+    has_copy: bool,
 ) -> Result<Option<Parcel>, Corrupt> {
     let key = keys::position(writer, position);
+    let copy = async || {
+        has_copy.then_some(())?;
+        let body = bucket.get(&keys::copy_of_batch(writer, position)).await?;
+        matches!(Parcel::decode(writer, position, &body), Ok(Some(_))).then_some(body)
+    };
     let read = if let Some(size) = listed_size { bucket.get_sized(&key, size).await } else { None };
     let found = match read {
         Some(found) => found,
-        None => match bucket.create(&key, seal_body()).await {
-            Created::Ours => return Ok(None),
-            Created::Taken(found) => found,
-        },
+        None => {
+            let ours = copy().await.unwrap_or_else(seal_body);
+            match bucket.create(&key, ours.clone()).await {
+                Created::Ours => ours,
+                Created::Taken(found) => found,
+            }
+        }
     };
-    Parcel::decode(writer, position, &found)
+    match Parcel::decode(writer, position, &found) {
+        Err(corrupt) => Parcel::decode(writer, position, &copy().await.ok_or(corrupt)?),
+        sound => sound,
+    }
 }

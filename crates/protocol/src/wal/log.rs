@@ -4,6 +4,9 @@
 //! it. An entry is durable once its own position is stored, or one that [carries](super::carrying) it, and the entry
 //! that it builds on is durable. A read is confirmed by *any* position that was first sent after it ran.
 //!
+//! A position is stored twice at once, and counts only when both are. What the bucket loses of a log's last moments could not
+//! otherwise be told from what never arrived. The copy fences nothing: only the position's own key is ever sealed.
+//!
 //! A batch is *exposed* until we know of a stored position that holds it. The writer never sends a position [`WINDOW`] or
 //! more past an exposed batch. That is what lets a successor fence it with a bounded number of seals.
 //! `models/wal.py` checks these rules.
@@ -29,6 +32,7 @@ use super::{
     entry::{Batch, Contents, Entry, LogObject, Parcel},
     gate::{Durability, Fate, Gate, Positions},
     read_lease::{ReadLease, Validity},
+    truncation,
 };
 use crate::{
     clock::Clock,
@@ -565,8 +569,7 @@ impl Log {
             if may_be_carried {
                 body.get_or_init(|| own.clone());
             }
-            match log.bucket.create(&keys::position(log.writer, position), Parcel::encode(own, carried)).await
-            {
+            match log.store_twice(position, Parcel::encode(own, carried)).await {
                 Created::Ours => {
                     lease_from.inspect(|&sent_at| log.read_lease.extend(sent_at));
                     log.stored_clock.fetch_max(clock.0, Relaxed);
@@ -576,6 +579,23 @@ impl Log {
                 Created::Taken(_) => log.end("a successor sealed our log"),
             }
         });
+    }
+
+    async fn store_twice(&self, position: Position, body: Bytes) -> Created {
+        let (key, copy) = (keys::position(self.writer, position), keys::copy_of_batch(self.writer, position));
+        let create = async {
+            match self.bucket.create(&key, body.clone()).await {
+                Created::Ours => Ok(()),
+                taken => Err(taken),
+            }
+        };
+        let copy = async {
+            if truncation::has_copies() {
+                self.bucket.put(&copy, body.clone()).await;
+            }
+            Ok(())
+        };
+        tokio::try_join!(biased; create, copy).err().unwrap_or(Created::Ours)
     }
 
     /// The durability rule. `position` holds our batch, so it confirms every read that was waiting when it
