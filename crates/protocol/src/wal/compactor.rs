@@ -204,10 +204,8 @@ impl Compactor {
             *self.named.lock() = all.count;
             self.named_more.notify_waiters();
             self.snapshotted.lock().forget(&all, position, &rolls.lines);
-            let passed = (point.position.0..position.0).map(Position).flat_map(|passed| {
-                let copy = truncation::has_copies().then(|| keys::copy_of_batch(writer, passed));
-                copy.into_iter().chain([keys::position(writer, passed)])
-            });
+            let passed = (point.position.0..position.0)
+                .flat_map(|passed| keys::position_and_copy(writer, Position(passed)));
             let mut garbage: Vec<_> = passed.chain(dropped).collect();
             if point.number > 0 {
                 garbage.push(keys::truncation_point(writer, point.number));

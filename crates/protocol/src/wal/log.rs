@@ -4,8 +4,8 @@
 //! it. An entry is durable once its own position is stored, or one that [carries](super::carrying) it, and the entry
 //! that it builds on is durable. A read is confirmed by *any* position that was first sent after it ran.
 //!
-//! A position is stored twice at once, and counts only when both are. What the bucket loses of a log's last moments could not
-//! otherwise be told from what never arrived. The copy fences nothing: only the position's own key is ever sealed.
+//! A position is sent to two keys at once, and is stored only when both are. What the bucket loses of a log's last moments
+//! could not otherwise be told from what never arrived.
 //!
 //! A batch is *exposed* until we know of a stored position that holds it. The writer never sends a position [`WINDOW`] or
 //! more past an exposed batch. That is what lets a successor fence it with a bounded number of seals.
@@ -23,6 +23,7 @@ use std::{
 
 use bucket::{Bucket, Class, Created, envelope};
 use bytes::Bytes;
+use futures::future::try_join_all;
 use host::{Host, Instant, Set};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
@@ -139,6 +140,8 @@ struct State {
     /// The terms of our latest prepares, oldest first.
     terms: VecDeque<Named>,
     pacer: Pacer,
+    /// The first position that was sent with a copy, as all later ones are.
+    copies_begin: Option<Position>,
     ended: bool,
 }
 
@@ -560,6 +563,7 @@ impl Log {
         let written = Written { batch: batch.clone(), prepares, bytes };
         state.flights.push_back(Flight { written, waiting, sent_at: now, body: body.clone(), carries });
         new_terms.into_iter().for_each(|term| state.name_again(term));
+        let copies_begin = truncation::has_copies().then(|| *state.copies_begin.get_or_insert(position));
         drop(state);
 
         let log = self.clone();
@@ -569,7 +573,7 @@ impl Log {
             if may_be_carried {
                 body.get_or_init(|| own.clone());
             }
-            match log.store_twice(position, Parcel::encode(own, carried)).await {
+            match log.store(position, Parcel::encode(own, carried), copies_begin).await {
                 Created::Ours => {
                     lease_from.inspect(|&sent_at| log.read_lease.extend(sent_at));
                     log.stored_clock.fetch_max(clock.0, Relaxed);
@@ -581,21 +585,22 @@ impl Log {
         });
     }
 
-    async fn store_twice(&self, position: Position, body: Bytes) -> Created {
-        let (key, copy) = (keys::position(self.writer, position), keys::copy_of_batch(self.writer, position));
-        let create = async {
-            match self.bucket.create(&key, body.clone()).await {
-                Created::Ours => Ok(()),
-                taken => Err(taken),
-            }
+    /// Creates a position and its copy. A seal in either is the answer at once.
+    async fn store(&self, position: Position, body: Bytes, copies_begin: Option<Position>) -> Created {
+        let create = async |key: String| match self.bucket.create(&key, body.clone()).await {
+            Created::Ours => Ok(()),
+            taken => Err(taken),
         };
-        let copy = async {
-            if truncation::has_copies() {
-                self.bucket.put(&copy, body.clone()).await;
+        let keys = keys::position_and_copy(self.writer, position)
+            .into_iter()
+            .take(1 + usize::from(copies_begin.is_some()));
+        let mark = async {
+            if copies_begin == Some(position) {
+                self.bucket.put(&keys::copies_begin(self.writer, position), envelope::wrap(&())).await;
             }
             Ok(())
         };
-        tokio::try_join!(biased; create, copy).err().unwrap_or(Created::Ours)
+        tokio::try_join!(biased; try_join_all(keys.map(create)), mark).err().unwrap_or(Created::Ours)
     }
 
     /// The durability rule. `position` holds our batch, so it confirms every read that was waiting when it
