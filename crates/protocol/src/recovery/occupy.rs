@@ -1,8 +1,7 @@
 //! Finding out for good what one position of another node's log holds.
 //!
-//! A position has two keys, its own and its copy's, and its writer counts it only when it has created both. We leave neither
-//! free unless the other has the batch. So a position holds a batch if either key does, and the bucket can lose or damage one.
-//! `models/batch_copies.py` checks that.
+//! A position has two keys, its own and its copy's, and holds a batch if either does. We leave neither free, unless the first
+//! has the batch. The writer counts nothing that one object alone holds, so the bucket can lose or damage any one.
 
 use std::collections::BTreeMap;
 
@@ -91,7 +90,7 @@ impl<'a> Listing<'a> {
         match found {
             (Ok(Some(parcel)), _) | (_, Ok(Some(parcel))) => Ok(Some(parcel)),
             (Ok(None), _) => Ok(None),
-            // Whatever the damaged object was, its writer never counted it.
+            // If anything in the damaged object has counted, another holds it too.
             (Err(_), Ok(None)) if self.needed_a_copy(position).await => Ok(None),
             (Err(corrupt), _) => Err(corrupt),
         }

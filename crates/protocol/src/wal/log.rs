@@ -1,13 +1,10 @@
 //! The log writer: one pipelined stream of create-if-absent writes for all of an incarnation's shards.
 //!
-//! A position counts as soon as it is stored, so a slow PUT holds up only the shards that have an entry in
-//! it. An entry is durable once its own position is stored, or one that [carries](super::carrying) it, and the entry
-//! that it builds on is durable. A read is confirmed by *any* position that was first sent after it ran.
+//! An object counts as soon as it is stored, so a slow PUT holds up only the shards that have an entry in it. An entry
+//! is durable once [two stored objects](super::copies) hold its batch, and the entry that it builds on is durable. A read
+//! is confirmed by *any* two that were first sent after it ran.
 //!
-//! A position is sent to two keys at once, and is stored only when both are. What the bucket loses of a log's last moments
-//! could not otherwise be told from what never arrived.
-//!
-//! A batch is *exposed* until we know of a stored position that holds it. The writer never sends a position [`WINDOW`] or
+//! A batch is *exposed* until we know of those two objects. The writer never sends a position [`WINDOW`] or
 //! more past an exposed batch. That is what lets a successor fence it with a bounded number of seals.
 //! `models/wal.py` checks these rules.
 
@@ -23,17 +20,17 @@ use std::{
 
 use bucket::{Bucket, Class, Created, envelope};
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, join, join_all};
 use host::{Host, Instant, Set};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
 use super::{
     carrying::{Carrier, Exposed},
+    copies::{Holders, Object},
     entry::{Batch, Contents, Entry, LogObject, Parcel},
     gate::{Durability, Fate, Gate, Positions},
     read_lease::{ReadLease, Validity},
-    truncation,
 };
 use crate::{
     clock::Clock,
@@ -111,6 +108,13 @@ struct Flight {
     /// The encoded batch, for later positions to carry.
     body: Arc<OnceLock<Bytes>>,
     carries: Positions,
+    /// Our uptime when it was sent, if it is marked for a read lease.
+    lease_from: Option<Duration>,
+    /// How many of its own objects are not known to be stored.
+    awaited: usize,
+    holders: Holders,
+    /// The objects of this position and of later ones.
+    confirmers: Holders,
 }
 
 /// A term that our batches name.
@@ -140,8 +144,8 @@ struct State {
     /// The terms of our latest prepares, oldest first.
     terms: VecDeque<Named>,
     pacer: Pacer,
-    /// The first position that was sent with a copy, as all later ones are.
-    copies_begin: Option<Position>,
+    /// Whether a position has been sent with a copy, as all later ones then are.
+    has_sent_a_copy: bool,
     ended: bool,
 }
 
@@ -561,9 +565,21 @@ impl Log {
             previous,
         });
         let written = Written { batch: batch.clone(), prepares, bytes };
-        state.flights.push_back(Flight { written, waiting, sent_at: now, body: body.clone(), carries });
+        let objects = Object::of_a_position();
+        let begins_copies =
+            objects.contains(&Object::Copy) && !mem::replace(&mut state.has_sent_a_copy, true);
+        state.flights.push_back(Flight {
+            written,
+            waiting,
+            sent_at: now,
+            lease_from,
+            body: body.clone(),
+            carries,
+            awaited: objects.len(),
+            holders: Holders::default(),
+            confirmers: Holders::default(),
+        });
         new_terms.into_iter().for_each(|term| state.name_again(term));
-        let copies_begin = truncation::has_copies().then(|| *state.copies_begin.get_or_insert(position));
         drop(state);
 
         let log = self.clone();
@@ -573,56 +589,57 @@ impl Log {
             if may_be_carried {
                 body.get_or_init(|| own.clone());
             }
-            match log.store(position, Parcel::encode(own, carried), copies_begin).await {
-                Created::Ours => {
-                    lease_from.inspect(|&sent_at| log.read_lease.extend(sent_at));
-                    log.stored_clock.fetch_max(clock.0, Relaxed);
-                    log.stored(position)
-                }
-                // This is the fence. Nothing that needs this position is ever marked durable, so no client hears of it.
-                Created::Taken(_) => log.end("a successor sealed our log"),
-            }
+            let bodies = [Parcel::encode(own.clone(), carried), own];
+            let creates = objects.iter().zip(keys::position_and_copy(writer, position)).zip(bodies);
+            let creates = creates.map(|((&object, key), body)| log.create(position, object, key, body));
+            let mark = begins_copies.then(|| async {
+                log.bucket.put(&keys::copies_begin(writer, position), envelope::wrap(&())).await
+            });
+            join(join_all(creates), OptionFuture::from(mark)).await;
         });
     }
 
-    /// Creates a position and its copy. A seal in either is the answer at once.
-    async fn store(&self, position: Position, body: Bytes, copies_begin: Option<Position>) -> Created {
-        let create = async |key: String| match self.bucket.create(&key, body.clone()).await {
-            Created::Ours => Ok(()),
-            taken => Err(taken),
-        };
-        let keys = keys::position_and_copy(self.writer, position)
-            .into_iter()
-            .take(1 + usize::from(copies_begin.is_some()));
-        let mark = async {
-            if copies_begin == Some(position) {
-                self.bucket.put(&keys::copies_begin(self.writer, position), envelope::wrap(&())).await;
-            }
-            Ok(())
-        };
-        tokio::try_join!(biased; try_join_all(keys.map(create)), mark).err().unwrap_or(Created::Ours)
+    async fn create(&self, position: Position, object: Object, key: String, body: Bytes) {
+        match self.bucket.create(&key, body).await {
+            Created::Ours => self.stored(position, object),
+            // This is the fence. Nothing that needs this position is ever marked durable, so no client hears of it.
+            Created::Taken(_) => self.end("a successor sealed our log"),
+        }
     }
 
-    /// The durability rule. `position` holds our batch, so it confirms every read that was waiting when it
-    /// was sent, and makes durable every entry that needs no batch but those that it holds.
-    fn stored(&self, position: Position) {
+    /// The durability rule. An `object` of ours counts for every read that was waiting when its `position` was sent, and
+    /// for every batch that it holds. An entry is durable when it needs no batch that is still exposed.
+    fn stored(&self, position: Position, object: Object) {
         let (now, mut guard, mut ready) = (self.host.now(), self.state.lock(), Vec::new());
         let state = &mut *guard;
         assert!(state.unstored.contains(position), "{position:?} was written twice");
-        let unstored = state.unstored.without(position);
-        state.unstored = unstored;
-        let Flight { sent_at, carries, .. } = state.flights[(position.0 - state.durable_below().0) as usize];
-        let exposed = state.exposed.without(position).except(carries);
-        state.exposed = exposed;
-        state.pacer.stored(now - sent_at);
-        state.carrier.note_stored(position, now - sent_at, now);
-        for Flight { written, waiting, .. } in &mut state.flights {
-            ready.extend(waiting.reads.take_if(|_| written.batch.position <= position));
-            ready.extend(waiting.entries.extract_if(.., |fate| fate.needs().among(exposed).is_empty()));
+        let index = (position.0 - state.durable_below().0) as usize;
+        state.flights[index].awaited -= 1;
+        let Flight { sent_at, carries, awaited, .. } = state.flights[index];
+        if awaited == 0 {
+            state.unstored = state.unstored.without(position);
+        }
+        if object != Object::Copy {
+            state.pacer.stored(now - sent_at);
+            state.carrier.note_stored(position, now - sent_at, now);
+        }
+        // An entry needs no later batch than its own.
+        for Flight { written, waiting, holders, confirmers, lease_from, .. } in &mut state.flights {
+            let Batch { position: its, clock, .. } = *written.batch;
+            if its <= position && confirmers.add(object) {
+                lease_from.take().inspect(|&sent_at| self.read_lease.extend(sent_at));
+                self.stored_clock.fetch_max(clock.0, Relaxed);
+                ready.extend(waiting.reads.take());
+            }
+            let is_held = its == position || object != Object::Copy && carries.contains(its);
+            if is_held && holders.add(object) {
+                state.exposed = state.exposed.without(its);
+            }
+            ready.extend(waiting.entries.extract_if(.., |fate| fate.needs().among(state.exposed).is_empty()));
         }
         ready.iter().for_each(Fate::mark_durable);
 
-        let is_stored = |flight: &mut Flight| !unstored.contains(flight.written.batch.position);
+        let is_stored = |flight: &mut Flight| flight.awaited == 0;
         while let Some(Flight { written, .. }) = state.flights.pop_front_if(is_stored) {
             self.durable_bytes.fetch_add(written.bytes, Relaxed);
             self.pending_bytes.fetch_sub(written.bytes, Relaxed);
