@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The log of wal.py, on a bucket that loses or damages one object at any moment. The rules:
 
-- Each batch is created under two keys. The position may carry earlier batches, and its copy carries none.
+- Each batch is created under two keys. The position may carry earlier batches, and its copy the same or none.
 - A batch counts once two objects that hold it are known to be stored, of which one is a position.
 - A read is confirmed by two such objects that were first sent after it.
 - The writer sends a position only if all batches that lie WINDOW or more before it have counted.
@@ -84,8 +84,9 @@ class Model:
         exposed = frozenset(range(sent)) - self.counted(state)
         if sent < min(self.case.batches, min(exposed, default=sent) + self.case.window):
             own = frozenset({sent})
-            for held in {own, own | exposed}:
-                yield f"the writer sends {sorted(held)}", state._replace(holds=(*state.holds, held, own))
+            for held, copied in {(own, own), (own | exposed, own), (own | exposed, own | exposed)}:
+                event = f"the writer sends {sorted(held)}, with {sorted(copied)} in the copy"
+                yield event, state._replace(holds=(*state.holds, held, copied))
         for key in range(len(state.holds)):
             if state.bucket[key] == BATCH and key not in state.known:
                 yield f"the writer learns that key {key} is stored", state._replace(known=state.known | {key})

@@ -1,7 +1,7 @@
 //! Nothing counts while one object alone holds it. What the bucket loses of a log's last moments could not otherwise be
 //! told from what never arrived.
 //!
-//! So each batch also goes to a second key, as a *copy* that carries nothing. We wait for any two objects, and not for a
+//! So each batch also goes to a second key, as a *copy* that seldom carries anything. We wait for any two objects, and not for a
 //! position and its own copy, so that the quickest PUTs still count. `models/batch_copies.py` checks the rule.
 
 /// One of the objects that a position is sent as.

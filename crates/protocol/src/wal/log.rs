@@ -108,6 +108,7 @@ struct Flight {
     /// The encoded batch, for later positions to carry.
     body: Arc<OnceLock<Bytes>>,
     carries: Positions,
+    copy_carries: bool,
     /// Our uptime when it was sent, if it is marked for a read lease.
     lease_from: Option<Duration>,
     /// How many of its own objects are not known to be stored.
@@ -203,7 +204,7 @@ impl State {
         let last = self.exposed().next_back().filter(fits).filter(|it| it.waiting.is_anyone())?;
         bucket
             .refuses_hedges()
-            .then(|| paced.max(last.sent_at + bucket.round_trip().min(bucket.queueing_after())))
+            .then(|| paced.max(last.sent_at + bucket.round_trip().min(bucket.queueing_after() / 2)))
     }
 
     fn prepare_in(&mut self, term: Term) {
@@ -436,6 +437,11 @@ impl Log {
         state.exposed().next().or(blocking).map_or(Duration::ZERO, |flight| self.host.now() - flight.sent_at)
     }
 
+    /// How many times each byte that is appended must be uploaded before it is durable.
+    pub fn uploads_of_a_batch(&self) -> usize {
+        Object::of_a_position().len()
+    }
+
     /// Stops writing for good. Whatever is in flight has an unknown outcome.
     pub fn end(&self, cause: &'static str) {
         let mut state = self.state.lock();
@@ -565,7 +571,8 @@ impl Log {
             previous,
         });
         let written = Written { batch: batch.clone(), prepares, bytes };
-        let objects = Object::of_a_position();
+        // A position that is sent only to carry an overdue batch may have none after it, to be the second holder.
+        let (objects, copy_carries) = (Object::of_a_position(), demand == 0);
         let begins_copies =
             objects.contains(&Object::Copy) && !mem::replace(&mut state.has_sent_a_copy, true);
         state.flights.push_back(Flight {
@@ -575,6 +582,7 @@ impl Log {
             lease_from,
             body: body.clone(),
             carries,
+            copy_carries,
             awaited: objects.len(),
             holders: Holders::default(),
             confirmers: Holders::default(),
@@ -589,7 +597,8 @@ impl Log {
             if may_be_carried {
                 body.get_or_init(|| own.clone());
             }
-            let bodies = [Parcel::encode(own.clone(), carried), own];
+            let parcel = Parcel::encode(own.clone(), carried);
+            let bodies = [parcel.clone(), if copy_carries { parcel } else { own }];
             let creates = objects.iter().zip(keys::position_and_copy(writer, position)).zip(bodies);
             let creates = creates.map(|((&object, key), body)| log.create(position, object, key, body));
             let mark = begins_copies.then(|| async {
@@ -615,7 +624,7 @@ impl Log {
         assert!(state.unstored.contains(position), "{position:?} was written twice");
         let index = (position.0 - state.durable_below().0) as usize;
         state.flights[index].awaited -= 1;
-        let Flight { sent_at, carries, awaited, .. } = state.flights[index];
+        let Flight { sent_at, carries, copy_carries, awaited, .. } = state.flights[index];
         if awaited == 0 {
             state.unstored = state.unstored.without(position);
         }
@@ -631,7 +640,8 @@ impl Log {
                 self.stored_clock.fetch_max(clock.0, Relaxed);
                 ready.extend(waiting.reads.take());
             }
-            let is_held = its == position || object != Object::Copy && carries.contains(its);
+            let is_held =
+                its == position || (copy_carries || object != Object::Copy) && carries.contains(its);
             if is_held && holders.add(object) {
                 state.exposed = state.exposed.without(its);
             }
