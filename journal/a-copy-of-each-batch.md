@@ -1,15 +1,42 @@
-# Each batch is stored twice before its commits are acknowledged
+# Two stored objects hold each batch before its commits are acknowledged
 
 Kind: decision. Area: committing. Status: proposed.
 
-A batch that the bucket loses in a node's last two seconds cannot be told from one that never arrived, so its commits are undone with no error. Damage to one of the last few stops all of the log's databases.
-Both need a second object before the acknowledgment.
+[A lost last batch](bug-a-lost-object-still-halved-a-payment.md) cannot be told from one that never arrived, and [a damaged one](bug-a-damaged-batch-stopped-every-database.md) stops all of its log's databases.
+Both need a second object before the acknowledgment. This was built and cures both, but **it was taken out, since two stories failed with it** and the longest ones had hardly been run.
+To bring it back, revert "Take out the copies of batches".
 
-| Option | Requests | A commit waits for |
+| Option | Commit | Result |
 |---|---|---|
-| Wait until a later position has carried the batch | More only on a quiet log | A later PUT, which begins a window later. Carrying must then never rest, even on a full link |
-| **A copy under the next key, sent at once** | Twice the log's PUTs and bytes | The slower of two PUTs |
+| PUT a copy under the next key, and wait for both | "Store each batch twice before acknowledging it" | The model loses a commit: the copy can land after recovery has looked for it |
+| Create the copy too, and have recovery seal both keys | "Seal a batch's copy too" | Not run. It waits for the slower of two PUTs, and carries every batch twice |
+| **Count a batch once any two stored objects hold it:** its position, its copy, or later positions that carry it | "Count a batch once any two stored objects hold it", and the three after | Below |
+| Send no copy while later positions will carry the batch | None | It might save most of the bill on a busy log, and none on a quiet one |
 
-The position's own key stays the only referee. Recovery puts the copy there in place of a seal, and reads the copy in place of a damaged batch. A seal that is there already stands.
+A mark says from which position a log has copies, so that a damaged batch of format 12 is still named. `models/batch_copies.py` is in those commits, with five broken variants.
 
-Nothing has been run or measured. Still to do: `sim forecast` before and after, the sweeps, `models/wal.py`, a mistake, and the tests that lose a batch, which must now lose both copies.
+## Cost
+
+One run each of `sim forecast`, on three nodes. The target is a p99 under 250 ms for each kind.
+
+| Flags | p99 of reads, writes, payments before (ms) | After | Bill before | After |
+|---|---|---|---|---|
+| `--rate 5000 --seconds 5` | 86, 123, 146 | 83, 127, 150 | $0.43 a million | $0.69 |
+| The same, `--latency s3` | 108, 166, 193 | 109, 172, 200 | $0.43 | $0.70 |
+| `--rate 5000 --seconds 12 --latency long-tail --writes-per-key 1` | 101, 118, 157 | 135, 165, 210 | $0.43 | $0.66 |
+| `--rate 5000 --seconds 15 --bandwidth 4MB` | 97, 149, 174 | 102, 194, 245 | $0.43 | $0.70 |
+| `--rate 200 --seconds 100` | 134, 140, 217 | 137, 144, 215 | $1,241 a month | $1,943 |
+
+The last row is over the bound of `a_quiet_cluster_pays_for_few_requests`, which those commits raise.
+
+## What failed
+
+5,810 storms of ten kinds passed, and so did 294 of the 296 shorter stories, on 60 seeds each.
+
+| Test | Cause | State |
+|---|---|---|
+| `a_lone_write_is_hedged_on_a_new_key` | An overdue batch needed two later positions | Fixed: the copy of a position that is sent only to carry also carries, and it goes sooner. 400 seeds pass |
+| `a_busy_nodes_link_is_cut_to_a_trickle` | Twice the bytes must cross the link | Fixed: writers wait sooner while the bucket is silent. 400 seeds pass. To make them wait once the window is full was not enough |
+| `a_limping_node_does_not_fill_the_pool` | Payments wait for the votes of a node that is already a suspect. One seed of six fails without the copies too | Better: they are aborted. One seed of ten still fails |
+| `every_nodes_bucket_is_slow`, 14 seeds of 300, and none before | Probably the 16 requests that commits may always have in flight, which now hold half as many positions | The last commit doubles them |
+| `one_of_two_nodes_cannot_dial_the_other`, seed 42 | Its 3 s of isolation do not always end an idle connection, and there is then no fault. 4 seeds of 2,000 fail without the copies too | The story is wrong, and should reset that connection |

@@ -34,7 +34,6 @@
 mod collection;
 mod log_recovery;
 mod losses;
-mod occupy;
 mod preview;
 mod seal;
 mod sealed_log;
