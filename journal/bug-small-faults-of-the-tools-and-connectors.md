@@ -2,8 +2,7 @@
 
 Kind: bug. Area: operations. Status: open.
 
-They were found by independent tests of the tools and connectors, run by models. Only the one about two buckets is newer than a3d88760, which passed over that damage in silence. No fix has been tried, and none has a test yet.
-The last was found by reading, and the others by independent tests of the tools and connectors, run by models. No fix has been tried, and none has a test yet.
+They were found by independent tests of the tools and connectors, run by models. No fix has been tried, and none has a test yet.
 
 | How it shows | Cause | What is left to try |
 |---|---|---|
