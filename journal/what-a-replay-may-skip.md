@@ -16,8 +16,8 @@ These rules were weighed. Only the first and the last were built.
 
 Each query that looks at locks is named by its text and by how often that has run. A first run lists *remarks* among its locks: which such queries ran and with what arguments, which took rows, which locks were busy, and whether it changed nothing.
 
-- A query that took rows keeps to them. So does every query of a statement that changed nothing, such as an empty poll.
-- So does a query that ran with the same arguments, if only another's change can have brought a row in. That row counts as still locked by its writer. The transaction must not have updated the tables that it searches before it first looked for a free row. If it searches several, the statement must have taken a row, and the transaction must have written none but the locked one.
+- A query that took rows keeps to them. So does every query of a statement that changed nothing, such as an empty poll. In a write, that holds only for a query whose rows go straight to the client, or that reads no table.
+- So does a query that ran with the same arguments, if only another's change can have brought a row in. That row counts as still locked by its writer. It must involve one table, once, which the transaction had not updated before it first searched it.
 - In a function that mentions such locks, a `FOR` loop's rows are remarked too. At a row that is new, it is refused advisory locks and the rows of the loop's tables, on the same terms.
 - Any other query skips only rows that are locked now, or were busy the first time.
 - If a replay has passed over a free row and either run changes something, each query that did so must have found rows of its own, and all of the first run's rows must have been found. Otherwise it is a conflict.

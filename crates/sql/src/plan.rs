@@ -44,7 +44,7 @@ pub struct Plan {
     /// It does so with SKIP LOCKED or NOWAIT.
     pub probes_locks: bool,
     pub tries_advisory_lock: bool,
-    /// The tables that it reads, each once, as their rows are locked.
+    /// The tables that it reads, as often as it does so, and as their rows are locked.
     pub searched: Arc<[Id]>,
     /// The locks that it takes on whole tables, besides those for its writes.
     pub table_locks: Vec<Wanted>,

@@ -104,8 +104,8 @@ impl Passing {
         Ok(())
     }
 
-    pub fn has_failed(&self) -> bool {
-        self.failure.is_some()
+    pub fn failure(&self) -> Option<&SqlError> {
+        self.failure.as_ref()
     }
 
     fn leave(&self) {

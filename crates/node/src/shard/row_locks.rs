@@ -259,12 +259,12 @@ impl RowLocks {
             .any(|(locked, base)| *locked == target && settled_to_tip.contains(base))
     }
 
-    /// The version that the latest holder of any of these built its commit on, or may have.
-    pub fn last_commit_of(&self, targets: &Set<Target>) -> Option<Version> {
+    /// The version that the latest holder of any of these built its commit on. Only one who takes turns heeds a mere suspicion.
+    pub fn last_commit_of(&self, targets: &Set<Target>, takes_turns: bool) -> Option<Version> {
         let state = self.state.lock();
         let known =
             state.committed.iter().rfind(|(target, _)| targets.contains(target)).map(|(_, base)| *base);
-        known.or(state.forgotten.filter(|_| !targets.is_empty()))
+        known.or(state.forgotten.filter(|_| takes_turns))
     }
 }
 

@@ -635,6 +635,7 @@ fn perform(
     };
     match (options.last && may_differ).then(|| attempt(true)) {
         None | Some(Err(Halt::Conflict)) => kept,
+        Some(Ok(free)) if free.image.is_none() && kept.is_ok() => kept,
         Some(free) => free,
     }
 }

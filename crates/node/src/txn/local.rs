@@ -23,7 +23,7 @@ use crate::{
         message::{Existence, Reply},
         place::{Wait, Waiter},
         plan::{Goal, Part, Results},
-        refusal::Refusal,
+        refusal::{Need, Refusal},
     },
     shard::{
         backpressure::Backpressure,
@@ -144,6 +144,8 @@ impl LocalTransactions {
             };
             if let Some(next) = way.next().filter(|_| self.has_outgrown_memory(part, goal, &executed)) {
                 way = next;
+                continue;
+            } else if matches!(executed, Err(Refusal::Unready(Need::Row))) {
                 continue;
             }
             let (_lock, Executed { tip, ran, change }) = executed?;

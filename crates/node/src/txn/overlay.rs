@@ -246,7 +246,7 @@ impl Overlays {
             }
             // A whole read must see what the holder wrote. A coordinator of the last release would give 40001 for this.
             Ok(_)
-                if effort.passing.as_ref().is_some_and(|it| !it.has_failed())
+                if effort.passing.as_ref().is_some_and(|it| it.failure().is_none())
                     && part.interactive.is_none()
                     && pages::active_format() >= 13
                     && shard.state.lock().history.newest() != pin.base.version =>

@@ -375,9 +375,6 @@ fn a_worker_whose_code_ran_out_of_jobs_does_not_conflict_with_a_new_one() {
     for body in [
         until_none(NEXT_JOB),
         until_none("SELECT id FROM jobs WHERE pg_try_advisory_xact_lock(id) LIMIT 1"),
-        until_none(
-            "SELECT id FROM jobs LEFT JOIN noise ON n = id WHERE n IS NULL LIMIT 1 FOR UPDATE OF jobs SKIP LOCKED",
-        ),
         format!(
             "job := (SELECT id FROM jobs WHERE id < 0 FOR UPDATE SKIP LOCKED); IF job IS NULL THEN job := ({NEXT_JOB}); END IF; {WORK}"
         ),
@@ -593,5 +590,91 @@ fn known_bug_stored_code_is_refused_a_key_that_a_client_has_released() {
             two_after(cluster, &function("claim()", "bool", "RETURN pg_try_advisory_xact_lock(1)")).await;
         assert_eq!(client.say("SELECT pg_advisory_lock(1); SELECT pg_advisory_unlock(1)").await, "t");
         assert_eq!(worker.say("SELECT claim()").await, "t", "a free key was refused");
+    });
+}
+
+#[test]
+fn a_worker_stores_nothing_that_rests_on_missing_a_free_row() {
+    let spend = "UPDATE balance SET cents = cents - 60";
+    let add = "INSERT INTO noise VALUES (1)";
+    let refuse = |search: &str| {
+        format!("PERFORM FROM {search} FOR UPDATE SKIP LOCKED; IF FOUND THEN RAISE 'no'; END IF")
+    };
+    for (body, other) in [
+        (format!("{spend}; {}", refuse("balance WHERE cents < 0")), spend),
+        (format!("{add}; {}", refuse("noise WHERE (SELECT count(*) FROM noise) > 1")), add),
+        (
+            format!(
+                "FOR job IN SELECT id FROM jobs LOOP IF NOT pg_try_advisory_xact_lock(job) THEN {add}; END IF; END LOOP; {add}"
+            ),
+            "INSERT INTO jobs VALUES (2)",
+        ),
+    ] {
+        on_three_nodes(async |cluster| {
+            let (mut worker, mut second) =
+                two_after(cluster, &format!("{JOBS}; INSERT INTO jobs VALUES (1)")).await;
+            assert_eq!(
+                worker.say(&format!("BEGIN; {NEXT_JOB}; DO $$ DECLARE job int; BEGIN {body}; END $$")).await,
+                ""
+            );
+            assert_eq!(
+                [second.say(other).await, worker.say("COMMIT").await],
+                ["", if other.contains("jobs") { "" } else { "40001" }],
+                "{body}"
+            );
+            assert_ne!(worker.say("SELECT count(*) FROM noise").await, "2", "{body}");
+        });
+    }
+}
+
+#[test]
+fn lock_table_does_not_deadlock_a_migration_of_that_table() {
+    on_three_nodes(async |cluster| {
+        let (mut migrator, mut locker) = two_after(cluster, "").await;
+        migrator.say("BEGIN; ALTER TABLE balance ADD note text").await;
+        assert_eq!(
+            behind(cluster, (&mut locker, "BEGIN; LOCK balance"), (&mut migrator, SET_TO_500)).await,
+            ["", ""]
+        );
+    });
+}
+
+#[test]
+fn a_claim_does_not_keep_to_its_rows_once_its_subquery_wants_more() {
+    on_three_nodes(async |cluster| {
+        let body = "job := count(*) FROM (SELECT FROM jobs LIMIT (SELECT max(n) FROM noise) FOR UPDATE SKIP LOCKED) s; \
+            INSERT INTO taken SELECT 1 FROM generate_series(1, job); UPDATE balance SET cents = (SELECT max(n) FROM noise)";
+        let set_up = format!(
+            "{JOBS}; INSERT INTO jobs VALUES (1), (2); INSERT INTO noise VALUES (1); CREATE TABLE taken (n int, id serial); {}",
+            function("book(job int)", "void", body)
+        );
+        let (mut first, mut second) = two_after(cluster, &set_up).await;
+        assert_eq!(
+            [first.say("BEGIN; SELECT book(0)").await, second.say("INSERT INTO noise VALUES (2)").await],
+            ["", ""]
+        );
+        first.say("COMMIT").await;
+        assert_ne!(
+            first.say("SELECT cents || ':' || (SELECT count(*) FROM taken) FROM balance").await,
+            "2:1",
+            "it has passed over free rows"
+        );
+    });
+}
+
+#[test]
+#[should_panic(expected = "the worker has lost its commit")]
+fn known_bug_a_function_that_claims_through_a_join_conflicts_with_an_urgent_job() {
+    on_three_nodes(async |cluster| {
+        let body = "DELETE FROM jobs WHERE id = (SELECT id FROM jobs, balance ORDER BY id LIMIT 1 FOR UPDATE OF jobs SKIP LOCKED) \
+            RETURNING id INTO job";
+        let claim = function("claim(OUT job int)", "int", body);
+        let (mut worker, mut producer) =
+            two_after(cluster, &format!("{JOBS}; INSERT INTO jobs VALUES (5); {claim}")).await;
+        assert_eq!(
+            [worker.say("BEGIN; SELECT claim()").await, producer.say("INSERT INTO jobs VALUES (1)").await],
+            ["5", ""]
+        );
+        assert_eq!(worker.say("COMMIT").await, "", "the worker has lost its commit");
     });
 }

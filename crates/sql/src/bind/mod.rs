@@ -356,7 +356,7 @@ pub struct Binder<'a> {
     locks_rows: bool,
     probes_locks: bool,
     tries_advisory_lock: bool,
-    searched: std::collections::BTreeSet<Id>,
+    searched: Vec<Id>,
     table_locks: Vec<crate::locks::Wanted>,
     reads_in_zone: bool,
     /// Each constant that is read at each run, since its meaning depends on the session or the time.
@@ -709,6 +709,18 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
     let counts_from_zero =
         |(at, field): (usize, &Field)| (field.value.alias == Some(Alias::FromZero)).then_some(at);
     let columns: Option<Arc<[_]>> = fields.as_ref().map(|fields| fields.iter().map(column).collect());
+    if let Work::Steps(members, step) = &work
+        && !binder.searched.is_empty()
+    {
+        for step in members.iter().map(|member| &member.step).chain([step]) {
+            if let crate::plan::Step::Write(write) = step
+                && !matches!(write.kind, crate::plan::WriteKind::Insert(..))
+                && !binder.searched.contains(&write.table.locked_as)
+            {
+                binder.searched.push(write.table.locked_as);
+            }
+        }
+    }
     binder.demands.shows_rights |= binder.catalog_reads > 0;
     let plan = Plan {
         parameters,
@@ -723,7 +735,7 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         locks_rows,
         probes_locks: binder.probes_locks,
         tries_advisory_lock: binder.tries_advisory_lock,
-        searched: binder.searched.into_iter().collect(),
+        searched: binder.searched.into(),
         table_locks: binder.table_locks,
         reads_afresh: !binder.reads_afresh.is_empty()
             || interpreted::has_volatile(binder.catalog, &binder.interpreted),

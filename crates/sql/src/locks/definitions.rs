@@ -21,9 +21,7 @@ impl Notes {
         for (at, old) in before.tables.iter().enumerate() {
             match after.tables.get(at).into_iter().chain(&after.tables).find(|new| new.id == old.id) {
                 Some(new) if !differ(old, new) => {}
-                Some(new) if only_attaches(old, new) => {
-                    self.want(Wanted::on_definition(old.id, Mode::RowExclusive, IfLocked::Wait))
-                }
+                Some(new) if only_attaches(old, new) => self.redefine(old.id, Mode::RowExclusive),
                 _ => self.note_replacement(old.id),
             }
         }
@@ -36,6 +34,12 @@ impl Notes {
 
     /// For what takes ACCESS EXCLUSIVE in PostgreSQL.
     pub fn note_replacement(&mut self, relation: Id) {
-        self.want(Wanted::on_definition(relation, Mode::KeyChange, IfLocked::Wait));
+        self.redefine(relation, Mode::KeyChange);
+    }
+
+    /// It counts as a write too, or LOCK TABLE would keep out our next write while it waited for the definition.
+    fn redefine(&mut self, relation: Id, mode: Mode) {
+        self.want(Wanted::on_table(relation, Mode::RowExclusive, IfLocked::Wait));
+        self.want(Wanted::on_definition(relation, mode, IfLocked::Wait));
     }
 }

@@ -21,9 +21,9 @@ pub struct Footprint {
     /// The tables in which it has changed or referred to rows that it does not list.
     unlisted: Vec<Id>,
     pub(super) written: Vec<Id>,
-    /// The tables in which it had updated or deleted rows before it first looked for a free one.
+    /// The tables in which it had updated or deleted rows before it first looked for a free one there.
     pub(super) stirred: Vec<Id>,
-    pub(super) has_probed: bool,
+    pub(super) probed: Vec<Id>,
     /// The locks that each deferred foreign key takes when it is checked.
     deferred: Option<Arc<Vec<(Id, Wanted)>>>,
     pub(super) is_of_steps: bool,
@@ -53,11 +53,18 @@ impl Footprint {
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.count == 0 && self.written.is_empty() && !self.has_probed
+        self.count == 0 && self.written.is_empty() && self.probed.is_empty()
     }
 
     pub(crate) fn size_in_bytes(&self) -> usize {
         self.count * size_of::<Wanted>()
+    }
+
+    /// Whether a search of these tables, which the first run made with the same arguments, may pass over what it did not find
+    /// then. A row that is new or changed counts as still locked by its writer. But no other row may have brought it in, and
+    /// no write of ours.
+    pub(super) fn may_miss_rows(&self, searched: &[Id]) -> bool {
+        matches!(searched, [only] if !self.stirred.contains(only))
     }
 
     pub(super) fn is_full(&self) -> bool {

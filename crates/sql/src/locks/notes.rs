@@ -65,6 +65,8 @@ pub(crate) struct Query {
     name: Option<u32>,
     /// Whether it reads any table.
     searches: bool,
+    /// Its rows go to the client.
+    is_shown: bool,
     /// The tables that it searches, if the first run did so with the same arguments.
     repeats: Option<Arc<[Id]>>,
     has_passed_free_row: bool,
@@ -94,6 +96,7 @@ impl Notes {
             ..OfStatement::default()
         };
         self.footprint.is_of_steps |= self.own.is_step;
+        self.own.query.is_shown = plan.columns.is_some();
         self.begin_plan(plan, 0, &[]);
     }
 
@@ -215,7 +218,7 @@ impl Notes {
 
     fn name(&mut self) -> u32 {
         let OfStatement { query, names, has_probed, .. } = &mut self.own;
-        (*has_probed, self.footprint.has_probed) = (true, true);
+        *has_probed = true;
         *query.name.get_or_insert_with(|| names.next(0))
     }
 
@@ -231,7 +234,7 @@ impl Notes {
 
     /// `None` if the first run had no such loop.
     pub fn begin_loop(&mut self, plan: &Plan, text: u64, arguments: &[Value]) -> Option<Loop> {
-        self.footprint.has_probed = true;
+        plan.searched.iter().for_each(|&table| include(&mut self.footprint.probed, table));
         let name = replay::name(&(self.own.names.next(!text), arguments));
         let (searched, outer_turn) = (plan.searched.clone(), self.own.new_turn.clone());
         (!searched.is_empty() && (self.come_to(name) || self.own.replay.is_none())).then_some(Loop {
@@ -262,14 +265,18 @@ impl Notes {
     }
 
     fn passes_free_row(&mut self, name: u32, table: Id) -> bool {
-        let OfStatement { replay: Some(replay), query, new_turn, .. } = &mut self.own else { return false };
+        let OfStatement { replay: Some(replay), query, new_turn, may_write, .. } = &mut self.own else {
+            return false;
+        };
         let is_of_turn = |searched: &&Arc<[Id]>| searched.contains(&table) || !query.searches;
         let mut searches = query.repeats.iter().chain(new_turn.iter().filter(is_of_turn));
-        if searches.any(|searched| replay.may_miss_rows(searched, &self.footprint, table)) {
+        if searches.any(|searched| self.footprint.may_miss_rows(searched)) {
             replay.has_passed_free_row = true;
             return true;
         }
-        query.has_passed_free_row |= replay.keeps_to_its_rows(name);
+        // Any other search is of use to a write only as it is now, unless the client has seen its very rows.
+        let may_keep = !query.searches || !*may_write || query.is_shown;
+        query.has_passed_free_row |= may_keep && replay.keeps_to_its_rows(name);
         query.has_passed_free_row
     }
 
@@ -288,7 +295,7 @@ impl Notes {
         self.own.has_probed |= plan.probes_locks;
         self.own.query.searches = !plan.searched.is_empty();
         if (plan.probes_locks || plan.tries_advisory_lock) && self.own.query.searches && self.own.is_step {
-            self.footprint.has_probed = true;
+            plan.searched.iter().for_each(|&table| include(&mut self.footprint.probed, table));
             let name = *self.own.query.name.insert(replay::name(&(self.own.names.next(text), arguments)));
             let is_repeated = self.come_to(replay::name(&name));
             self.own.query.repeats = is_repeated.then(|| plan.searched.clone());
@@ -371,6 +378,10 @@ impl Notes {
 
     pub fn note_write(&mut self, table: Id) {
         include(&mut self.footprint.written, table);
+        // A loop may leave a new row alone, but may not store that it was busy.
+        if let (Some(replay), Some(_)) = (&mut self.own.replay, &self.own.new_turn) {
+            replay.has_strayed |= replay.has_passed_free_row;
+        }
         if self.locks_changes() {
             self.want(Wanted::on_table(table, Mode::RowExclusive, IfLocked::Wait));
         }
@@ -400,7 +411,7 @@ impl Notes {
 
     /// Some of this table's rows are updated or deleted. Returns whether each is to be [noted](Self::note_change).
     pub fn note_changes(&mut self, table: Id) -> bool {
-        if self.own.is_step && !self.footprint.has_probed {
+        if self.own.is_step && !self.footprint.probed.contains(&table) {
             include(&mut self.footprint.stirred, table);
         }
         if !self.heeds_changes() {
@@ -414,13 +425,14 @@ impl Notes {
             && let Some(target) = self.target(table, key)
         {
             let is_read_back = self.own.returns_rows && self.locking.listing == Listing::All;
-            let mode = match (is_read_back, keeps_keys) {
-                (true, true) => Mode::Exclusive,
-                (true, false) => Mode::AccessExclusive,
-                (false, true) => Mode::RowExclusive,
-                (false, false) => Mode::KeyChange,
-            };
-            self.want_for_change(Wanted { table, target, mode, if_locked: IfLocked::Wait });
+            let [blind, seen] = match keeps_keys {
+                true => [Mode::RowExclusive, Mode::Exclusive],
+                false => [Mode::KeyChange, Mode::AccessExclusive],
+            }
+            .map(|mode| Wanted { table, target, mode, if_locked: IfLocked::Wait });
+            // COMMIT must know that it has changed the row, and not only locked it.
+            self.footprint.add(blind);
+            self.want_for_change(if is_read_back { seen } else { blind });
         }
     }
 }

@@ -13,8 +13,7 @@ use std::{
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Footprint, IfLocked, Mode, Target, Wanted};
-use crate::catalog::Id;
+use super::{IfLocked, Mode, Target, Wanted};
 
 /// Stands for all the queries of a statement that has changed nothing.
 pub(super) const EVERY_QUERY: u32 = 0;
@@ -115,14 +114,6 @@ impl Replay {
     fn rows_taken(&self) -> usize {
         let before = |target| self.first.partition_point(|it| *it < target);
         before(Target::Busy(0)) - before(Target::Row(0))
-    }
-
-    /// Whether a search of these tables, which the first run made with the same arguments, may pass over what it did not find
-    /// then. A row that is new or changed counts as still locked by its writer. But our own writes must have no part in it.
-    pub fn may_miss_rows(&self, searched: &[Id], own: &Footprint, locked: Id) -> bool {
-        let mut others = searched.iter().filter(|&&table| table != locked);
-        !searched.iter().any(|table| own.stirred.contains(table))
-            && (searched.len() == 1 || self.rows_taken() > 0 && !others.any(|it| own.written.contains(it)))
     }
 
     pub fn keeps_to_its_rows(&self, query: u32) -> bool {

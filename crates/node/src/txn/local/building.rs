@@ -7,7 +7,7 @@
 //! it has turned out not to fit. If the pages that its table already has do not fit either, it moves the table first.
 //! That way sorts nothing, so it also serves a load that has found no room for its sorts.
 
-use std::{pin::pin, sync::Arc};
+use std::sync::Arc;
 
 use pages::Image;
 use protocol::Tip;
@@ -19,7 +19,7 @@ use crate::{
     rpc::{
         place::{Rank, Wait, Waiter},
         plan::{Goal, Part},
-        refusal::{Cause, Refusal},
+        refusal::{Cause, Need, Refusal},
     },
     shard::{
         lock::Guard,
@@ -92,6 +92,7 @@ impl LocalTransactions {
     }
 
     /// Like [`Locker::run`](crate::shard::locker::Locker::run), but the tip that it returns is its own last spill.
+    /// [`Need::Row`] says that it has waited for a locked table, and is to begin again.
     pub(super) async fn build(
         &self,
         shard: &Arc<Shard>,
@@ -117,7 +118,8 @@ impl LocalTransactions {
         effort.moves_table = way == Way::MovingTable;
         effort.spill =
             Some(self.shared.pages.spill(&image, limits.temp_file_limit.unwrap_or(most_bytes), commit));
-        let mut run = pin!(self.runner.run_on(Some(thread), shard, &image, part, Goal::Commit, &mut effort));
+        let mut run =
+            Box::pin(self.runner.run_on(Some(thread), shard, &image, part, Goal::Commit, &mut effort));
         loop {
             let append = async {
                 let Some((image, delta, reply)) = spills.recv().await else {
@@ -139,6 +141,12 @@ impl LocalTransactions {
                 }
             };
             return match ran {
+                Err(Refusal::Unready(Need::Row)) => {
+                    drop((run, lock));
+                    let mut passing = effort.passing.expect("it has met the lock");
+                    passing.wait(&self.runner.lock_waits, shard, part).await?;
+                    Err(passing.failure().map_or(Need::Row.into(), |error| error.clone().into()))
+                }
                 // Its thread was needed for another tenant.
                 Err(Refusal::Unready(_)) => Err(Cause::Overloaded.into()),
                 ran => Ok((lock, Job::alone(part, Goal::Commit).executed(tip, ran?))),

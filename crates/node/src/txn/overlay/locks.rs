@@ -85,6 +85,7 @@ impl Overlays {
             (Attempt(Some(holder), step), Set::default(), false);
         // An earlier try may have found this snapshot too old for these, and then stopped on a newer one for want of something else.
         let unchecked = if footing == Footing::Overlay { holder.asked_since(step) } else { Set::default() };
+        let mut takes_turns = false;
         for (index, wanted) in all {
             match holder.ask(by, &wanted, step) {
                 Asked::HeldAlready if !unchecked.contains(&wanted.target) => continue,
@@ -108,6 +109,7 @@ impl Overlays {
                 }
             }
             // Those who take turns by a lock count on seeing what the last has done, even if it keeps no writer out.
+            takes_turns |= wanted.mode.excludes(wanted.mode);
             relied_on.extend(
                 (wanted.mode.stops_writers() || wanted.mode.excludes(wanted.mode)).then_some(wanted.target),
             );
@@ -129,7 +131,7 @@ impl Overlays {
                 // A row may stand for others, which its last holder has changed. So it counts even if it is the same itself.
                 // The tip of a busy shard would have to wait for the decisions of later payments too.
                 let after_holder =
-                    (locks.last_commit_of(&relied_on).filter(|&base| base >= pin.base.version))
+                    (locks.last_commit_of(&relied_on, takes_turns).filter(|&base| base >= pin.base.version))
                         .map(|base| shard.state.lock().history.first_after(base));
                 let oldest = after_holder.as_ref().unwrap_or(&pin.base);
                 let needs_tip = has_waited && !relied_on.is_empty() && after_holder.is_none()
