@@ -10,3 +10,5 @@ An independent test of clients, run by a model, gave both as leads, and PostgreS
   A database that it defines things in therefore stores a record of rights.
 
 **Test.** `answers/cases/owners.sql`.
+
+**What that broke.** An independent test of the fix, run by a model, had a merchant replace a superuser's function with a definer of its own, which then ran as the superuser. Such a function now passes to whoever makes it lend: `a_merchants_code_never_runs_as_the_superuser_who_made_its_function`.

@@ -11,3 +11,5 @@ and in the past that refuses any table with row security, even through a view or
 Older nodes lack the rule for views, so it waits for format 13. It costs such a reader two more reads every 2 s.
 
 **Test.** `row_security_closes_only_the_past_of_its_own_table`.
+
+An independent test of the fix, run by a model, read a column that had since moved behind a policy. A dropped column now counts like a dropped table.

@@ -12,6 +12,7 @@ Found by an independent test of [the fix for throttled heartbeats](bug-the-clock
 A GET's `Last-Modified` would only have moved the bug to a bucket that refuses all reads.
 
 A proxy may put its own clock in that header. So while listings work the two are compared, and a difference of over 15 s is taken off later dates.
+An independent test of the fix, run by a model, sent only half of the answers through such a proxy, and the clock leapt ten minutes. A date that is over 15 s ahead of our own count is now ignored: `a_wrong_date_comes_while_every_listing_fails`.
 HTTP requires the header of any server that has a clock. Where a proxy strips it, a node still has only the LIST.
 
 **Cost.** One header is parsed for each PUT. No request is added.

@@ -181,8 +181,16 @@ async fn row_security_closes_only_the_past_of_its_own_table() -> Result<()> {
     }
 
     // Its rows may have moved to a table that hides them.
-    insist(&mut administrator, "DROP TABLE t").await?;
-    expect(&mut log_in(&cluster, 0, "reader", "m1").await?, &[(&*before, ""), ("TABLE t", "42501")]).await;
+    let column = ask(
+        &mut administrator,
+        "SELECT attname FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum = 1",
+    )
+    .await;
+    for drop in [&format!("ALTER TABLE t ADD other int, DROP {column}"), "DROP TABLE t"] {
+        insist(&mut administrator, drop).await?;
+        expect(&mut log_in(&cluster, 0, "reader", "m1").await?, &[(&*before, ""), ("TABLE t", "42501")])
+            .await;
+    }
     Ok(())
 }
 

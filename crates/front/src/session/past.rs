@@ -90,7 +90,7 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
-    /// A table that has been dropped counts, since its rows may have moved to one that has row security.
+    /// A table or a column that has been dropped counts, since its values may have moved to one that has row security.
     async fn check_nothing_closed_since(&mut self, routed: &Routed) -> Result<()> {
         if self.backend.guards_past() {
             let then = self.open_tables(routed, routed.terms.as_of).await?;
@@ -100,7 +100,7 @@ impl<B: Backend> Session<'_, B> {
         }
         let message =
             format!("permission denied for the past of database {}, which has row security", routed.database);
-        let hint = "It takes BYPASSRLS, or a moment since which no table was dropped or given row security.";
+        let hint = "It takes BYPASSRLS, or a moment since which no table or column was dropped, and none given row security.";
         Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint(hint))
     }
 

@@ -305,3 +305,15 @@ async fn a_closed_schema_and_a_closed_sequence_give_postgres_errors() {
         assert_eq!(ask(&clerk, query).await, expected, "{query}");
     }
 }
+
+#[tokio::test]
+async fn a_merchants_code_never_runs_as_the_superuser_who_made_its_function() {
+    let (server, administrator) = shop().await;
+    administrator.batch_execute("CREATE USER deploy SUPERUSER PASSWORD 'x'").await.unwrap();
+    let define =
+        "CREATE OR REPLACE FUNCTION who() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN current_user; END'";
+    log_in(&server, "deploy", "x", "mine").await.unwrap().batch_execute(define).await.unwrap();
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    merchant.batch_execute(&format!("{define} SECURITY DEFINER")).await.unwrap();
+    assert_eq!(ask(&merchant, "SELECT who()").await, "merchant");
+}

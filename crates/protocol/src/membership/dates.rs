@@ -44,7 +44,11 @@ async fn follow_answers(host: &Host, bucket: &Bucket, clock: &Clock) {
         let Some(date) = bucket.take_date() else { continue };
         let (known, age) = (clock.bucket_time(), clock.age_of_bucket_time());
         if age >= USUAL_AGE || followed == Some(known) {
-            clock.see_bucket_time(*followed.insert(Timestamp::from_micros(date - lead)));
+            // Only some answers may have passed that proxy, and our clock could never come back from a leap.
+            let date = Timestamp::from_micros(date - lead);
+            if date <= known.plus(age + MOST_SKEW) {
+                clock.see_bucket_time(*followed.insert(date));
+            }
         } else {
             let is_another_clock = date.abs_diff(known.micros()) > MOST_SKEW.as_micros() as u64;
             lead = if is_another_clock { date - known.plus(age).micros() } else { 0 };

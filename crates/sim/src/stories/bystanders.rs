@@ -34,6 +34,19 @@ pub async fn time_goes_on_while_every_listing_fails(cluster: &Cluster) -> Step {
     time_goes_on(cluster, || (impair(listings), trials.map(impair))).await
 }
 
+/// For two seconds, its answers pass a proxy whose clock is ten minutes fast.
+pub async fn a_wrong_date_comes_while_every_listing_fails(cluster: &Cluster) -> Step {
+    let listings = Requests { verb: Some(Verb::List), ..Requests::default() };
+    let proxy = async {
+        cluster.sleep(secs(20)).await;
+        cluster.bucket.set_proxy_lead(600);
+        cluster.sleep(secs(2)).await;
+        cluster.bucket.set_proxy_lead(0);
+    };
+    let begin_fault = || cluster.bucket.impairments.add(listings, Effect::Fail);
+    futures::future::join(time_goes_on(cluster, begin_fault), proxy).await.0
+}
+
 async fn time_goes_on<T>(cluster: &Cluster, begin_fault: impl FnOnce() -> T) -> Step {
     let create = "CREATE TABLE d0.stamps (at timestamptz DEFAULT now())";
     succeeds(cluster, 0, create).await.then_some(()).ok_or(Halt::Astray)?;

@@ -165,6 +165,7 @@ pub const STORIES: &[Story] = &stories![
     gray::a_revoke_reaches_half_of_a_cluster in gray::prepare,
     bystanders::time_goes_on_while_the_heartbeats_are_throttled in watched_trio,
     bystanders::time_goes_on_while_every_listing_fails in watched_trio,
+    bystanders::a_wrong_date_comes_while_every_listing_fails in watched_trio,
     bystanders::idle_databases_open_while_the_heartbeats_are_throttled in |setup| {
         watched_trio(setup);
         (setup.node.snapshot_after, setup.node.clean_up_after) = (millis(500), millis(150));

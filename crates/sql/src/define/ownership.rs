@@ -188,7 +188,8 @@ impl Definer<'_> {
 
     /// For a view or a function that is new, or has just come to lend its owner's rights.
     pub(super) fn lend_own_rights(&mut self, object: Id) {
-        if self.actor.role.is_some() && !self.rights.owners.contains_key(&object) {
+        let is_from_above = self.rights.owner(object).is_superuser() && !self.actor.is_superuser();
+        if self.actor.role.is_some() && (is_from_above || !self.rights.owners.contains_key(&object)) {
             self.rights.set_owner(object, &self.actor);
         }
         self.lend_no_more_than_own(object);

@@ -106,12 +106,13 @@ pub const BUILTINS: &[Builtin] = &[
     define("bucketbound_has_row_security", &[], Bool, |context, _| {
         Ok(context.catalog.tables.iter().any(|table| table.has_row_security).into())
     }),
-    // The ids of the lasting tables that have no row security.
+    // The columns of the lasting tables that have no row security.
     define("bucketbound_open_tables", &[], values::Type::Array(&Text), |context, _| {
         let is_temporary = |id| context.catalog.schemas.iter().any(|it| it.id == id && it.holder.is_some());
         let open =
             context.catalog.tables.iter().filter(|it| !it.has_row_security && !is_temporary(it.schema));
-        Ok(Vec::from_iter(open.map(|table| table.id.to_string())).datum())
+        let columns = open.flat_map(|table| table.live_columns().map(|(at, _)| format!("{}_{at}", table.id)));
+        Ok(Vec::from_iter(columns).datum())
     }),
 ];
 
