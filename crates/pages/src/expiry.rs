@@ -131,7 +131,7 @@ impl Base {
         // Only the pins say that nothing is pinned. A shard that shows no uploads may have them all in packs.
         let pinned = store.list_pins(prefix).await;
 
-        let mut spared = Set::default();
+        let (mut spared, mut dead_pins) = (Set::default(), Vec::new());
         for snapshot in self.expiry.superseded.iter().filter_map(Weak::upgrade).collect::<Vec<_>>() {
             if let Some(pin) = &snapshot.held_by {
                 spared.insert(pin.receipt(prefix));
@@ -148,7 +148,10 @@ impl Base {
             }
             if let Some(root) = base.shelf.read_pinned(*name).await? {
                 spared.extend(owned_by(&root, prefix).chain([name.key(prefix)]));
-            } else if store.has_receipt(prefix, *what).await {
+            } else if let Some(pins) = store.ownerless_pins(prefix, *what).await {
+                // They spare nothing, so nobody would ever doubt them.
+                dead_pins.extend(pins.into_iter().filter(|_| *name < base.name));
+            } else {
                 // It may have been lost, and its forks can be read without it.
                 spared.extend(uploads.iter().filter(|key| may_need(*name, prefix, key)).cloned());
                 // A pack may still hold it.
@@ -171,6 +174,7 @@ impl Base {
         let (kept, mut keys): (Vec<_>, _) = candidates.partition(|key| spared.contains(key));
         let packed = &Set::from_iter(packed.iter().cloned()) & &Set::from_iter(keys.iter().cloned());
         keys.retain(|key| listed.remove(key));
+        keys.extend(dead_pins);
         let has_spared = !kept.is_empty();
         let spared_for =
             pinned.into_iter().filter(|_| has_spared).map(|it| Pinned::new(prefix, it)).collect();

@@ -149,17 +149,18 @@ impl PageStore {
         }
     }
 
-    /// Whether some fork still owns a pin on this. A repeated PUT can bring back a pin that its fork has deleted.
-    pub(crate) async fn has_receipt(&self, lender: &str, what: What) -> bool {
+    /// The keys of the pins on this, unless some fork still owns one. A repeated PUT can bring back a pin that its fork has deleted.
+    pub(crate) async fn ownerless_pins(&self, lender: &str, what: What) -> Option<Vec<String>> {
         let (bucket, folder) = (self.background(), format!("{}{}/", folder(lender), what.name()));
+        let mut keys = Vec::new();
         for listed in bucket.list(&folder, None).await {
-            if let Some((fork, pin)) = Pin::parse(&listed.key[folder.len()..], lender, what)
-                && bucket.get(&pin.receipt(fork)).await.is_some()
-            {
-                return true;
+            let Some((fork, pin)) = Pin::parse(&listed.key[folder.len()..], lender, what) else { continue };
+            if bucket.get(&pin.receipt(fork)).await.is_some() {
+                return None;
             }
+            keys.push(listed.key);
         }
-        false
+        Some(keys)
     }
 
     /// Restores the receipts of the pins on this, unless some fork is known to own one. Returns the prefixes of the

@@ -257,7 +257,9 @@ impl Client {
     }
 
     async fn see_through(&self, whole: &Arc<Plan>, cancel: &Cancel) -> Result<Results, Refusal> {
-        let (mut plan, mut missing, mut may_condemn) = (whole.clone(), None, true);
+        // A damaged database's stand-in does not go with it to a new owner.
+        const MOST_STAND_INS: usize = 4;
+        let (mut plan, mut missing, mut stand_ins) = (whole.clone(), None, 0);
         loop {
             match self.submit(&plan, cancel).await {
                 Ok(Reply::Results(results)) => {
@@ -279,9 +281,11 @@ impl Client {
                     (plan, error) = self.without(&plan, &shard)?;
                     missing = error.map(|error| (shard, error)).or(missing);
                 }
-                Err(Refusal::Failed(error)) if error.state == SqlState::CORRUPT && may_condemn => {
+                Err(Refusal::Failed(error))
+                    if error.state == SqlState::CORRUPT && stand_ins < MOST_STAND_INS =>
+                {
                     let Some((shard, rest)) = plan.only_drops() else { return Err(Refusal::Failed(error)) };
-                    may_condemn = false;
+                    stand_ins += 1;
                     // Its owner will not try to read it again, so the rest of the transaction must be able to commit.
                     if Box::pin(self.see_through(&Arc::new(rest), cancel)).await?.error.is_some() {
                         return Err(Refusal::Failed(error));

@@ -72,7 +72,7 @@ impl PageStore {
             let What::Manifest(name) = what else { continue };
             match shelf.read_pinned(name).await? {
                 Some(root) => found.add_objects(&root),
-                None if self.has_receipt(prefix, what).await => {
+                None if self.ownerless_pins(prefix, what).await.is_none() => {
                     return Err(PageError::Missing(name.key(prefix)));
                 }
                 None => {}
