@@ -38,5 +38,7 @@ The last row is over the bound of `a_quiet_cluster_pays_for_few_requests`, which
 | `a_lone_write_is_hedged_on_a_new_key` | An overdue batch needed two later positions | Fixed: the copy of a position that is sent only to carry also carries, and it goes sooner. 400 seeds pass |
 | `a_busy_nodes_link_is_cut_to_a_trickle` | Twice the bytes must cross the link | Fixed: writers wait sooner while the bucket is silent. 400 seeds pass. To make them wait once the window is full was not enough |
 | `a_limping_node_does_not_fill_the_pool` | Payments wait for the votes of a node that is already a suspect. One seed of six fails without the copies too | Better: they are aborted. One seed of ten still fails |
-| `every_nodes_bucket_is_slow`, 14 seeds of 300, and none before | Probably the 16 requests that commits may always have in flight, which now hold half as many positions | The last commit doubles them |
+| `every_nodes_bucket_is_slow`, 14 seeds of 300, and none before | Probably the 16 requests that commits may always have in flight, which now hold half as many positions | Fixed: the last commit doubles them. 150 seeds pass |
 | `one_of_two_nodes_cannot_dial_the_other`, seed 42 | Its 3 s of isolation do not always end an idle connection, and there is then no fault. 4 seeds of 2,000 fail without the copies too | The story is wrong, and should reset that connection |
+
+In one run each of `bench` on three nodes at 2,000 tx/s, on a busy machine, the copies took a payment's p99 from 199 ms to 200, and the cost of a million transactions from $0.47 to $0.76.

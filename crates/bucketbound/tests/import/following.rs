@@ -396,3 +396,17 @@ async fn known_bug_a_follower_stops_at_a_check_that_the_source_has_passed() {
     both.there("INSERT INTO m1.t VALUES (1, now())").await.unwrap();
     cut_over(run).await.exits(0);
 }
+
+#[tokio::test]
+#[should_panic(expected = "53200")]
+async fn known_bug_a_follower_stops_at_a_bulk_update_on_a_small_node() {
+    let (mut both, dir) = (Move::start().await.unwrap(), tempfile::tempdir().unwrap());
+    let mut small = without_latency(dir.path(), 2);
+    small.nodes.iter_mut().for_each(|node| node.args.push("--memory=512MiB".into()));
+    both.cluster = Cluster::start(small).await.unwrap();
+    let table = "CREATE SCHEMA m1 CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO m1.t SELECT generate_series(1, 100000)";
+    both.there(table).await.unwrap();
+    let run = both.follow(FOLLOW).await;
+    both.there("UPDATE m1.t SET n = 1").await.unwrap();
+    cut_over(run).await.exits(0);
+}

@@ -678,3 +678,40 @@ fn known_bug_a_function_that_claims_through_a_join_conflicts_with_an_urgent_job(
         assert_eq!(worker.say("COMMIT").await, "", "the worker has lost its commit");
     });
 }
+
+#[test]
+#[should_panic(expected = "the payer has lost its commit")]
+fn known_bug_returning_passes_a_row_that_a_handler_has_given_up() {
+    on_three_nodes(async |cluster| {
+        let body = "IF (SELECT cents FROM balance FOR UPDATE) < 300 THEN RAISE 'too little'; END IF; RETURN 'paid'; \
+            EXCEPTION WHEN raise_exception THEN INSERT INTO noise VALUES (1); RETURN 'declined'";
+        let (mut payer, mut depositor) = two_after(
+            cluster,
+            &format!("ALTER TABLE balance ADD id serial PRIMARY KEY; {}", function("pay()", "text", body)),
+        )
+        .await;
+        payer.say("BEGIN").await;
+        assert_eq!(payer.say("SELECT pay()").await, "declined");
+        depositor.say("BEGIN").await;
+        let deposit = "SET LOCAL lock_timeout = '1s'; UPDATE balance SET cents = 500 RETURNING cents";
+        let told = [depositor.say(deposit).await, depositor.say("COMMIT").await];
+        assert_eq!(payer.say("COMMIT").await, "", "the payer has lost its commit, after {told:?}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "an untouched row")]
+fn known_bug_locks_on_other_rows_fail_a_reader_that_locks_late() {
+    on_three_nodes(async |cluster| {
+        let set_up = format!("{JOBS}; INSERT INTO jobs SELECT generate_series(1, 300)");
+        let (mut reader, mut worker) = two_after(cluster, &set_up).await;
+        reader.say("BEGIN").await;
+        assert_eq!(reader.say("SELECT count(*) FROM jobs").await, "300");
+        worker.say("DELETE FROM jobs WHERE id IN (SELECT id FROM jobs FOR UPDATE SKIP LOCKED)").await;
+        assert_eq!(
+            reader.say("SELECT 1 FROM balance FOR UPDATE").await,
+            "1",
+            "it cannot lock an untouched row"
+        );
+    });
+}
