@@ -204,6 +204,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [Healthy nodes are replaced, and storms only count it](bug-healthy-nodes-are-replaced.md) | open |
 | failover | [Waits that miss their bars on a busy host](bug-waits-on-a-busy-host.md) | open |
 | failover | [Restarts on a narrow bucket, and on one partition](restarts-on-a-narrow-bucket.md) | open |
+| bucket | [A racing clock floods a scarce bucket](bug-a-racing-clock-floods-a-scarce-bucket.md) | open |
 | storage | [A COPY of scattered keys outgrows its node](bug-a-spilling-copy-kept-unchanged-pages.md) | open |
 | storage | [A tiny node outgrows its memory](bug-a-tiny-node-outgrows-its-memory.md) | open |
 | storage | [Cases that the fixes for damage and erasure left](bug-what-damage-and-size-still-keep.md) | open |
@@ -311,6 +312,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [A cancelled copy made its template lose every commit](bug-a-cancelled-copy-lost-its-template.md) | fixed |
 | storage | [A copy lost the manifest that it had pinned](bug-a-copy-lost-its-packed-manifest.md) | fixed |
 | storage | [One damaged database stopped every writer on its node, and could not be dropped](bug-a-damaged-database-stops-the-others.md) | fixed |
+| storage | [A fault made a copy time out](bug-a-fault-made-a-copy-time-out.md) | fixed |
 | storage | [One lost object silently undid commits, though another showed the loss](bug-a-lost-object-gives-old-rows.md) | fixed |
 | storage | [A pin outlived its manifest, and a drop lost its stand-in](bug-a-pin-and-a-drop-met-bad-timing.md) | fixed |
 | storage | [Cold transactions together held any amount of pages](bug-cold-transactions-hold-too-much.md) | fixed |

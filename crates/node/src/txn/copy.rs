@@ -101,8 +101,18 @@ impl Copies {
             answer = Err(Refusal::NoSuchShard(shard.id.clone()).into_error());
         }
         let appends = answer.is_ok() && is_free;
+        let began = self.host.now();
+        // A fault used up its time. "Timed out" would tell its client not to try again.
+        let explain = |refusal| match refusal {
+            Refusal::Canceled if self.host.now() - began > crate::rpc::place::LOCK_PATIENCE => {
+                Cause::Overdue.into()
+            }
+            refusal => refusal,
+        };
         let ticket = match appends {
-            true => self.create(shard, part, &tip, ShardId(copying.template), cancel).await?,
+            true => {
+                self.create(shard, part, &tip, ShardId(copying.template), cancel).await.map_err(explain)?
+            }
             false => tip.read(&self.log),
         };
         drop(lock);
