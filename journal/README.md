@@ -200,6 +200,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [Three fixes brought needless errors](bug-three-needless-errors-of-locks-and-import.md) | open |
 | ownership | [A damaged batch or segment of a dead node kept all its databases out](bug-a-damaged-batch-stopped-every-database.md) | open |
 | ownership | [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md) | open |
+| failover | [A change of owner outlasts its bound, in a seed that does not replay alone](bug-a-change-of-owner-outlasts-its-bound.md) | open |
 | failover | [A part of the bucket answers nobody](bug-a-part-of-the-bucket-answers-nobody.md) | open |
 | failover | [Healthy nodes are replaced, and storms only count it](bug-healthy-nodes-are-replaced.md) | open |
 | failover | [Waits that miss their bars on a busy host](bug-waits-on-a-busy-host.md) | open |

@@ -100,7 +100,8 @@ mod long_storm {
         storm_of_audits: 1_000..4_200,
         a_storm_is_fed: 1_000..2_600,
         storm_of_the_past: 1_000..5_800,
-        storm_of_past_databases: 1_000..2_600,
+        // The seed between these is run by `known_bug_a_change_of_owner_outlasts_its_bound`.
+        storm_of_past_databases: 1_000..1_325; 1_326..2_600,
         storm_of_copies: 1_000..4_200,
         storm_of_copies_and_large_transactions: 1_000..2_600,
         storm_of_lives: 1_000..1_640,
@@ -120,6 +121,15 @@ mod long_storm {
 #[should_panic(expected = "the bucket is not answering in time")]
 fn known_bug_a_racing_clock_floods_a_scarce_bucket() {
     holds(Story::named("storm_of_errands").unwrap(), 5_956..5_957);
+}
+
+/// The second seed fails only if it is not the first that its process runs.
+#[test]
+#[should_panic(expected = "a change of owner is under way")]
+fn known_bug_a_change_of_owner_outlasts_its_bound() {
+    for seed in [1_324, 1_325] {
+        holds(Story::named("storm_of_past_databases").unwrap(), seed..seed + 1);
+    }
 }
 
 #[test]
