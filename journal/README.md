@@ -200,7 +200,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [Three fixes brought needless errors](bug-three-needless-errors-of-locks-and-import.md) | open |
 | ownership | [A damaged batch or segment of a dead node kept all its databases out](bug-a-damaged-batch-stopped-every-database.md) | open |
 | ownership | [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md) | open |
-| failover | [A change of owner outlasts its bound, in a seed that does not replay alone](bug-a-change-of-owner-outlasts-its-bound.md) | open |
 | failover | [A part of the bucket answers nobody](bug-a-part-of-the-bucket-answers-nobody.md) | open |
 | failover | [Healthy nodes are replaced, and storms only count it](bug-healthy-nodes-are-replaced.md) | open |
 | failover | [Waits that miss their bars on a busy host](bug-waits-on-a-busy-host.md) | open |
@@ -268,6 +267,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | ownership | [After a restart of every node, one node's takeovers starved](bug-a-restart-starved-one-node.md) | fixed |
 | ownership | [A clean shutdown ended the listeners of an idle database](bug-a-shutdown-ends-an-idle-databases-listeners.md) | fixed |
 | ownership | [A database whose last owner's log was unreadable could not be dropped](bug-an-unreadable-log-could-not-be-fenced.md) | fixed |
+| failover | [A takeover outlasted its bound, in a seed that did not replay alone](bug-a-change-of-owner-outlasts-its-bound.md) | fixed |
 | failover | [A heartbeat that lands late prolongs a dead node's lease](bug-a-late-heartbeat-prolongs-a-dead-nodes-lease.md) | fixed |
 | failover | [A log on a slow server kept its databases out](bug-a-log-stayed-on-a-slow-server.md) | fixed |
 | failover | [A lost listing passed for a slow one, and three smaller failures](bug-a-lost-listing-passed-for-a-slow-one.md) | fixed |

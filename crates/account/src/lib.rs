@@ -14,6 +14,7 @@
 //!
 //! With no account open, everything is granted.
 
+mod lazy;
 mod panics;
 mod pool;
 
@@ -26,6 +27,7 @@ use std::{
     },
 };
 
+pub use lazy::Lazy;
 pub use panics::{all_panics, contain, is_panic_contained, panics};
 pub use pool::{NEGLIGIBLE_BYTES, Pool, Reclaim, Reservation};
 

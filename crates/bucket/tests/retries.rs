@@ -29,6 +29,8 @@ enum Cue {
     Answer,
     Delay(Duration),
     Hang,
+    /// A create hangs, and anything else is answered.
+    LoseCreate,
     Fail(Fault),
     LoseReply,
     /// A create says that the key exists, and stores nothing.
@@ -59,7 +61,7 @@ impl Scripted {
                 Cue::Hang => pending().await,
                 Cue::Fail(fault) => return Err(fault),
                 Cue::LoseReply => return request.await.and(Err(Fault::Unknown("reset".into()))),
-                Cue::Answer | Cue::Conflict | Cue::Overwrite | Cue::Garble(_) => {}
+                Cue::Answer | Cue::LoseCreate | Cue::Conflict | Cue::Overwrite | Cue::Garble(_) => {}
             }
             request.await
         })
@@ -78,6 +80,7 @@ impl Store for Scripted {
     }
     fn create(&self, key: &str, body: Bytes) -> Reply<bool> {
         match self.cue() {
+            Cue::LoseCreate => Box::pin(pending()),
             Cue::Conflict => Box::pin(async { Ok(false) }),
             Cue::Overwrite => {
                 let put = self.store.put(key, body);
@@ -153,6 +156,22 @@ async fn a_conflict_that_stored_nothing_is_sent_again() {
 async fn hanging_hedges_do_not_block_later_ones() {
     let (host, bucket, _) = scripted(|number, _| if number < 6 { Cue::Hang } else { Cue::Answer });
     assert!(write(&host, &bucket, 1, 1).await[0] < millis(700));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_whose_hedge_is_lost_too_is_hedged_again() {
+    let (host, bucket, _) =
+        scripted(|_, host| if host.now().0 < millis(150) { Cue::LoseCreate } else { Cue::Answer });
+    let recovery = bucket.for_class(Class::Recovery);
+    // In a silence there would be probes.
+    let other = async |_| loop {
+        bucket.put("other", BODY).await;
+    };
+    tokio::select! {
+        _ = recovery.create("seal", BODY) => {}
+        _ = join_all((0..4).map(other)) => {}
+    }
+    assert!(host.now().0 < millis(500), "{:?}", host.now());
 }
 
 #[tokio::test(start_paused = true)]

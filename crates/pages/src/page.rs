@@ -1,6 +1,6 @@
 //! A page, and SQLite's file header, which is kept apart from page 1.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 pub const PAGE_SIZE: usize = 4096;
 /// What a page takes in memory: its reference counts push it into the allocator's next size class.
@@ -16,7 +16,7 @@ pub type Page = Arc<[u8; PAGE_SIZE]>;
 
 pub type Header = [u8; HEADER_SIZE];
 
-pub static ZEROS: LazyLock<Page> = LazyLock::new(|| Arc::new([0; PAGE_SIZE]));
+pub static ZEROS: account::Lazy<Page> = account::Lazy::new(|| Arc::new([0; PAGE_SIZE]));
 
 /// Copies straight to the heap, where `Arc::new` would go by way of the stack.
 pub fn copy_of(bytes: &[u8]) -> Page {

@@ -109,7 +109,9 @@ impl Cluster {
     pub async fn keep_serving<T>(&self, faults: impl Future<Output = Result<T, Halt>>) -> Result<T, Halt> {
         join_all(self.databases().map(|database| self.create_pulse(database))).await;
         let pairs = self.machines().flat_map(|node| self.databases().map(move |database| (node, database)));
-        let watch = |(node, database)| Client { cluster: self, node, database }.watch();
+        let watch = |(node, database)| {
+            Client { cluster: self, node, database, is_turned_away: Cell::default() }.watch()
+        };
         let mut clients = FuturesUnordered::from_iter(pairs.map(watch));
         tokio::select! {
             biased;
@@ -132,12 +134,14 @@ struct Client<'a> {
     cluster: &'a Cluster,
     node: usize,
     database: u32,
+    /// Whether its last login was refused, so that a driver would try another node.
+    is_turned_away: Cell<bool>,
 }
 
 impl Client<'_> {
     /// Returns only if it waits for too long.
     async fn watch(self) -> Halt {
-        let Self { cluster, node, database } = self;
+        let Self { cluster, node, database, .. } = self;
         let insert = |database| format!("INSERT INTO {}.pulse VALUES (1);", database_name(database));
         let write = insert(database);
         let payment = write.clone() + &insert((database + 1) % cluster.databases().end);
@@ -161,7 +165,12 @@ impl Client<'_> {
     }
 
     async fn commit(&self, sql: &str, last_refusal: &Cell<String>) {
-        while let Err(failure) = async { self.cluster.log_in(self.node).await?.query(sql).await }.await {
+        let attempt = async || {
+            let session = self.cluster.log_in(self.node).await;
+            self.is_turned_away.set(session.is_err());
+            session?.query(sql).await
+        };
+        while let Err(failure) = attempt().await {
             last_refusal.set(failure.to_string());
             self.cluster.sleep(RETRY_AFTER).await;
         }
@@ -170,7 +179,7 @@ impl Client<'_> {
 
     /// A fault that ends must not make a wait too long that was not. The one that is left has its time from then.
     async fn lose_patience(&self) -> Duration {
-        let Self { cluster, node, database } = *self;
+        let Self { cluster, node, database, .. } = *self;
         let mut since = cluster.world.now();
         let mut alone_since = since;
         loop {
@@ -181,8 +190,9 @@ impl Client<'_> {
             } else {
                 now
             };
-            // Without a majority either side may stay, but one must.
-            if cluster.is_split_by_chance() && !cluster.should_serve(node, true) {
+            // Without a majority either side may stay, but one must, and the other must take no clients.
+            if self.is_turned_away.get() && cluster.is_split_by_chance() && !cluster.should_serve(node, true)
+            {
                 since = since.max(cluster.harms.served_at.lock().get(&database).copied().unwrap_or_default());
             }
             alone_since = if cluster.has_several_faults() { now } else { alone_since.max(since) };

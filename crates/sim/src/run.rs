@@ -3,13 +3,15 @@
 //! The judge is the same for every story, and sees only what clients saw, whether each database
 //! serves again, and whether any node panicked.
 
-use std::{fmt, time::Duration};
+use std::{fmt, panic::resume_unwind, thread, time::Duration};
 
 use futures::{
     FutureExt,
     future::{LocalBoxFuture, join_all},
 };
+use host::STACK_BYTES;
 use lab::history::{Findings, check};
+use pages::heap::{self, Keep};
 
 use crate::{
     Census, Cluster, Executor, STORIES, Setup, Weather, liveness::ANSWERED_WITHIN, millis,
@@ -77,7 +79,19 @@ impl Story {
         STORIES.iter().find(|story| story.name == name).copied()
     }
 
-    pub fn run(&self, seed: u64) -> Report {
+    /// Work is counted on the simulated clock, and a thread's caches save some. So each run has a thread of its own.
+    pub fn run(self, seed: u64) -> Report {
+        let run = move || {
+            heap::start_keeping_blocks(Keep::Much);
+            let report = self.run_here(seed);
+            heap::stop_keeping_blocks();
+            report
+        };
+        let thread = thread::Builder::new().stack_size(STACK_BYTES).spawn(run).expect("threads start");
+        thread.join().unwrap_or_else(|panic| resume_unwind(panic))
+    }
+
+    fn run_here(self, seed: u64) -> Report {
         let executor = Executor::new(seed);
         let mut setup = Setup::draw(&executor.dice);
         (self.prepare)(&mut setup);

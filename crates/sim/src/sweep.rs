@@ -2,12 +2,9 @@
 
 use std::{
     ops::{ControlFlow, Range},
-    panic::resume_unwind,
     thread,
 };
 
-use host::STACK_BYTES;
-use pages::heap::{self, Keep};
 use parking_lot::Mutex;
 
 use crate::{Report, Story};
@@ -24,7 +21,7 @@ impl Story {
         let next = || seeds.lock().next();
         let work = || {
             while let Some(seed) = next() {
-                let report = self.run_on_a_new_thread(seed);
+                let report = self.run(seed);
                 if judge.lock()(report).is_break() {
                     *seeds.lock() = 0..0;
                 }
@@ -35,17 +32,5 @@ impl Story {
                 scope.spawn(work);
             }
         });
-    }
-
-    /// Work is counted on the simulated clock, and a thread's caches save some. So no seed may find another's.
-    fn run_on_a_new_thread(self, seed: u64) -> Report {
-        let run = move || {
-            heap::start_keeping_blocks(Keep::Much);
-            let report = self.run(seed);
-            heap::stop_keeping_blocks();
-            report
-        };
-        let thread = thread::Builder::new().stack_size(STACK_BYTES).spawn(run).expect("threads start");
-        thread.join().unwrap_or_else(|panic| resume_unwind(panic))
     }
 }

@@ -81,11 +81,11 @@ fn storms_read_the_past_while_it_is_being_deleted() {
 /// The promises hold on many more seeds. All of these take about a quarter of an hour on 32 cores.
 mod long_storm {
     macro_rules! sweeps {
-        ($($story:ident: $($seeds:expr);+,)*) => {$(
+        ($($story:ident: $seeds:expr,)*) => {$(
             #[test]
             #[ignore = "takes every core; ./test runs it"]
             fn $story() {
-                $(super::holds(sim::Story::named(stringify!($story)).unwrap(), $seeds);)+
+                super::holds(sim::Story::named(stringify!($story)).unwrap(), $seeds);
             }
         )*};
     }
@@ -100,35 +100,18 @@ mod long_storm {
         storm_of_audits: 1_000..4_200,
         a_storm_is_fed: 1_000..2_600,
         storm_of_the_past: 1_000..5_800,
-        // The seed between these is run by `known_bug_a_change_of_owner_outlasts_its_bound`.
-        storm_of_past_databases: 1_000..1_325; 1_326..2_600,
+        storm_of_past_databases: 1_000..2_600,
         storm_of_copies: 1_000..4_200,
         storm_of_copies_and_large_transactions: 1_000..2_600,
         storm_of_lives: 1_000..1_640,
         storm_of_short_terms: 1_000..7_400,
         storm_at_the_usual_pace: 1_000..7_400,
-        // The seed between these is run by `known_bug_a_racing_clock_floods_a_scarce_bucket`.
-        storm_of_errands: 1_000..5_956; 5_957..7_400,
+        storm_of_errands: 1_000..7_400,
         storm_of_large_transactions: 1_000..7_400,
         storm_on_a_finite_bucket: 1_000..1_480,
         aborts_across_terms: 1_000..1_800,
         delays_across_terms: 1_000..4_200,
         successors_share_a_weak_bucket: 16..60,
-    }
-}
-
-#[test]
-#[should_panic(expected = "the bucket is not answering in time")]
-fn known_bug_a_racing_clock_floods_a_scarce_bucket() {
-    holds(Story::named("storm_of_errands").unwrap(), 5_956..5_957);
-}
-
-/// The second seed fails only if it is not the first that its process runs.
-#[test]
-#[should_panic(expected = "a change of owner is under way")]
-fn known_bug_a_change_of_owner_outlasts_its_bound() {
-    for seed in [1_324, 1_325] {
-        holds(Story::named("storm_of_past_databases").unwrap(), seed..seed + 1);
     }
 }
 
@@ -186,6 +169,23 @@ fn a_seed_replays_exactly_on_any_thread() {
     let alone = traces(1);
     assert_eq!(alone, traces(5));
     assert_eq!(alone.values().collect::<BTreeSet<_>>().len(), alone.len(), "two seeds ran alike");
+}
+
+/// Whatever a process makes only once is made in the first pass.
+#[test]
+fn every_story_replays_exactly_in_a_process_that_has_run_it() {
+    let traces = || {
+        std::thread::scope(|scope| {
+            let share = |first| {
+                let stories = STORIES.iter().skip(first).step_by(cores());
+                scope.spawn(|| Vec::from_iter(stories.map(|story| (story.name, story.run(0).trace))))
+            };
+            let shares: Vec<_> = (0..cores()).map(share).collect();
+            BTreeSet::from_iter(shares.into_iter().flat_map(|share| share.join().unwrap()))
+        })
+    };
+    let (first, second) = (traces(), traces());
+    assert_eq!(Vec::from_iter(first.difference(&second).map(|(name, _)| *name)), [""; 0]);
 }
 
 /// Seeds that failed once. Any change to a node changes what a seed does, so each has a story too.

@@ -4,10 +4,7 @@
 //! A name can be dropped and given to another merchant while the first still has statements under way.
 //! So each database gets a [`DatabaseId`] when it is created, and a statement can be confined to one.
 
-use std::{
-    borrow::Cow,
-    sync::{Arc, LazyLock},
-};
+use std::{borrow::Cow, sync::Arc};
 
 use bytes::Bytes;
 use pages::{Image, OnMiss};
@@ -86,7 +83,7 @@ pub fn created_meanwhile(name: &str) -> SqlError {
 const SPARE_ROOTS: u32 = 256;
 
 /// What turns an empty image into a new database.
-static BLANK: LazyLock<Bytes> = LazyLock::new(|| {
+static BLANK: account::Lazy<Bytes> = account::Lazy::new(|| {
     let (connection, empty) = (Connection::open().expect("SQLite opens"), Image::empty());
     connection.file.attach(&empty, OnMiss::Stop);
     let tables = format!(
@@ -107,7 +104,7 @@ static BLANK: LazyLock<Bytes> = LazyLock::new(|| {
 });
 
 fn create(image: &mut Image) {
-    image.apply(account::unstoppable(|| &**BLANK)).expect("the image is empty, as the delta expects");
+    image.apply(&BLANK).expect("the image is empty, as the delta expects");
 }
 
 /// What takes the place of a database that cannot be opened, so that it can be dropped like any other. It allows

@@ -3,10 +3,7 @@
 //! The rules are those of "Type Conversion" in its manual. They only give its choice if we know all
 //! of its candidates, so an overload that we do not implement is still declared, and refused if picked.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::LazyLock,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     Category, Coercion, Native, Result, Routine, SqlError, SqlState, Type, Typmod, Volatility, can_cast,
@@ -20,7 +17,8 @@ const BUILTINS: &str = include_str!("builtins.txt");
 /// Whether PostgreSQL has a function, operator or type of this name. One that we lack is refused, and
 /// any other name is a mistake.
 pub fn is_builtin(name: &str) -> bool {
-    static NAMES: LazyLock<BTreeSet<&str>> = LazyLock::new(|| BUILTINS.split_whitespace().collect());
+    static NAMES: account::Lazy<BTreeSet<&str>> =
+        account::Lazy::new(|| BUILTINS.split_whitespace().collect());
     NAMES.contains(name)
 }
 

@@ -180,8 +180,8 @@ impl Repeats {
         let gap =
             ((now - any.answered_at.max(flight.first_sent)) / 8).min(SLOWEST / 2).max(timing.round_trip);
         let is_silent = now - any.answered_at >= gap;
-        // If a hedge is slow too, its server probably is, and only an urgent request tries once more.
-        let most_hedged = if request.class.is_urgent() { 3 } else { 2 };
+        // If a hedge is slow too, its server probably is, and only a request that many wait for tries once more.
+        let most_hedged = if request.class <= Class::Recovery { 3 } else { 2 };
 
         if flight.retry_at.is_some() {
             // A retry stays in its slot, so while others are answered the windows are enough to pace it.

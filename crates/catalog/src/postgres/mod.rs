@@ -1,21 +1,17 @@
 //! What every PostgreSQL 15 database has before anything is put in it. `record.py` wrote the files from one.
 
-use std::sync::LazyLock;
-
 use crate::Id;
 
 /// Each record is some words. A line that begins with a space continues the one before.
 fn records(text: &'static str) -> Vec<Vec<&'static str>> {
-    account::unstoppable(|| {
-        let mut records = Vec::<Vec<_>>::new();
-        for line in text.lines() {
-            match records.last_mut().filter(|_| line.starts_with(' ')) {
-                Some(record) => record.extend(line.split_whitespace()),
-                None => records.push(line.split_whitespace().collect()),
-            }
+    let mut records = Vec::<Vec<_>>::new();
+    for line in text.lines() {
+        match records.last_mut().filter(|_| line.starts_with(' ')) {
+            Some(record) => record.extend(line.split_whitespace()),
+            None => records.push(line.split_whitespace().collect()),
         }
-        records
-    })
+    }
+    records
 }
 
 /// Whether its `pg_settings` has this name.
@@ -24,20 +20,20 @@ pub fn is_setting(name: &str) -> bool {
     include_str!("settings.txt").split_whitespace().any(|own| own.eq_ignore_ascii_case(name))
 }
 
-type Records = LazyLock<Vec<Vec<&'static str>>>;
+type Records = account::Lazy<Vec<Vec<&'static str>>>;
 
 /// Schema, name, oid, `relkind`, and each column as `name:type`, with a `!` if it is never NULL.
-pub static RELATIONS: Records = LazyLock::new(|| records(include_str!("relations.txt")));
+pub static RELATIONS: Records = account::Lazy::new(|| records(include_str!("relations.txt")));
 /// All but the arrays: the columns of `pg_type` that [`TYPE_COLUMNS`] names, and then the type's name in SQL.
-pub static TYPES: Records = LazyLock::new(|| records(include_str!("types.txt")));
+pub static TYPES: Records = account::Lazy::new(|| records(include_str!("types.txt")));
 pub const TYPE_COLUMNS: &str = "oid typname typlen typtype typcategory typispreferred typalign typstorage typelem \
     typarray typcollation typinput typoutput typreceive typsend";
 /// Those that `pg_type` refers to: oid, name, the result's type, volatility, and the arguments' types.
-pub static FUNCTIONS: Records = LazyLock::new(|| records(include_str!("functions.txt")));
+pub static FUNCTIONS: Records = account::Lazy::new(|| records(include_str!("functions.txt")));
 /// Oid, name, access method, family, type, and whether it is that type's default.
-pub static OPERATOR_CLASSES: Records = LazyLock::new(|| records(include_str!("operator_classes.txt")));
+pub static OPERATOR_CLASSES: Records = account::Lazy::new(|| records(include_str!("operator_classes.txt")));
 /// A category, whether its words can be labels without AS, and the words.
-pub static KEYWORDS: Records = LazyLock::new(|| records(include_str!("keywords.txt")));
+pub static KEYWORDS: Records = account::Lazy::new(|| records(include_str!("keywords.txt")));
 
 /// Whether a table or a column of this name must be quoted.
 pub fn is_reserved(word: &str) -> bool {
@@ -77,7 +73,7 @@ pub fn type_named(name: &str) -> Option<Id> {
 
 /// Whether PostgreSQL's own table of this name has a row with this oid.
 pub fn has(catalog: &str, id: Id) -> bool {
-    static OIDS: Records = LazyLock::new(|| records(include_str!("oids.txt")));
+    static OIDS: Records = account::Lazy::new(|| records(include_str!("oids.txt")));
     let ranges = OIDS.iter().filter(|record| record[0] == catalog).flat_map(|record| &record[1..]);
     let mut ranges = ranges.filter_map(|range| range.split_once('-')).inspect(|_| account::charge(1));
     ranges.any(|(first, last)| (oid(first)..=oid(last)).contains(&id))

@@ -222,6 +222,7 @@ pub const STORIES: &[Story] = &stories![
     verdicts::a_handover_cannot_store_its_snapshot in verdicts::eager_pair_and_spare,
     verdicts::a_split_heals_except_around_the_last_owner in gray::prepare,
     verdicts::one_of_two_nodes_cannot_dial_the_other in verdicts::pair,
+    verdicts::one_of_two_nodes_starts_behind_a_refusing_port in verdicts::pair,
     verdicts::one_nodes_calls_are_refused in gray::prepare,
     verdicts::the_one_link_of_a_pair_is_slow in verdicts::pair,
     verdicts::a_firewall_comes_between_a_pair in verdicts::pair,

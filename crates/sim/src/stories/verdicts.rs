@@ -223,6 +223,22 @@ pub async fn one_of_two_nodes_cannot_dial_the_other(cluster: &Cluster) -> Step {
     (!served.is_empty() && !served.contains(&false)).then_some(()).ok_or_else(problem)
 }
 
+/// It reaches its peer, which has never reached it.
+pub async fn one_of_two_nodes_starts_behind_a_refusing_port(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let node = cluster.dice.within(cluster.machines());
+    let fault = async {
+        let _harm = cluster.harm(Harm::Node(node));
+        cluster.kill(node);
+        cluster.wires.set_refusing(node, true);
+        cluster.start(node);
+        cluster.sleep(secs(60)).await;
+        cluster.wires.set_refusing(node, false);
+        Ok(())
+    };
+    cluster.keep_serving(fault).await
+}
+
 /// There is no majority, so the common check excuses both nodes. Either may give way, but one must serve everything.
 pub async fn the_one_link_of_a_pair_is_slow(cluster: &Cluster) -> Step {
     cluster.warm_up().await;

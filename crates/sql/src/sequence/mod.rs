@@ -19,10 +19,7 @@ mod grants;
 mod nested;
 pub mod readings;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::LazyLock,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use current::{CurrentValues, Hearing, currval};
 pub(crate) use grants::Grants;
@@ -148,8 +145,8 @@ impl Counter {
 
     /// `before` is the counter as it is stored, if that is known.
     fn store(&self, connection: &Connection, before: Option<&Self>) -> Result<()> {
-        static SQL: LazyLock<String> =
-            LazyLock::new(|| format!("REPLACE INTO {SEQUENCES} VALUES (?, ?, ?, ?, ?)"));
+        static SQL: account::Lazy<String> =
+            account::Lazy::new(|| format!("REPLACE INTO {SEQUENCES} VALUES (?, ?, ?, ?, ?)"));
         connection.context().counters.moved.push(*self);
         let negated = -i64::from(self.sequence);
         connection.execute(&SQL, (self.sequence, self.last, self.called, self.life, self.made_in))?;
@@ -257,7 +254,7 @@ impl Counters {
         if only.is_some_and(|id| has(&connection.context().counters, id)) {
             return Ok(());
         }
-        static SQL: LazyLock<String> = LazyLock::new(|| {
+        static SQL: account::Lazy<String> = account::Lazy::new(|| {
             format!(
                 "SELECT own.*, ceiling.last, ceiling.life, ceiling.made_in FROM {SEQUENCES} own
                  LEFT JOIN {SEQUENCES} ceiling ON ceiling.id = -own.id WHERE own.id BETWEEN ? AND ?"

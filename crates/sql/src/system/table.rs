@@ -1,6 +1,6 @@
 //! The tables of the catalogs as a query sees them: PostgreSQL's columns, filled with our rows.
 
-use std::{ops::Range, sync::LazyLock};
+use std::ops::Range;
 
 use values::{Env, Result, SqlError, Type, Typmod, Value};
 
@@ -109,39 +109,37 @@ impl SystemTable {
     }
 }
 
-pub static ALL: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
-    account::unstoppable(|| {
-        let ours = || {
-            [
-                pg_catalog::TABLES,
-                super::objects::TABLES,
-                views::TABLES,
-                super::partitions::TABLES,
-                super::triggers::TABLES,
-                super::rights::TABLES,
-                super::replication::TABLES,
-                session::TABLES,
-                information_schema::TABLES,
-            ]
-            .into_iter()
-            .flatten()
-        };
-        let of_postgres = |record: &Vec<&'static str>| {
-            let schema = if record[0] == "pg_catalog" { PG_CATALOG_ID } else { INFORMATION_SCHEMA_ID };
-            let own = ours().find(|table| table.name.split(' ').any(|name| name == record[1]));
-            let table = SystemTable::new(schema, record[1], postgres::oid(record[2]), &record[4..], own);
-            SystemTable { is_view: record[3] == "v", ..table }
-        };
-        let mut all: Vec<_> = postgres::RELATIONS.iter().map(of_postgres).collect();
-        // PostgreSQL has given none of the oids just below a database's own.
-        for (oid, table) in (16_000..).zip(ours().filter(|table| !table.name.contains(' '))) {
-            if !all.iter().any(|own| own.name == table.name) {
-                debug_assert!(postgres::is_system_table(table.name), "{} is not listed", table.name);
-                all.push(SystemTable::new(PG_CATALOG_ID, table.name, oid, &[], Some(table)));
-            }
+pub static ALL: account::Lazy<Vec<SystemTable>> = account::Lazy::new(|| {
+    let ours = || {
+        [
+            pg_catalog::TABLES,
+            super::objects::TABLES,
+            views::TABLES,
+            super::partitions::TABLES,
+            super::triggers::TABLES,
+            super::rights::TABLES,
+            super::replication::TABLES,
+            session::TABLES,
+            information_schema::TABLES,
+        ]
+        .into_iter()
+        .flatten()
+    };
+    let of_postgres = |record: &Vec<&'static str>| {
+        let schema = if record[0] == "pg_catalog" { PG_CATALOG_ID } else { INFORMATION_SCHEMA_ID };
+        let own = ours().find(|table| table.name.split(' ').any(|name| name == record[1]));
+        let table = SystemTable::new(schema, record[1], postgres::oid(record[2]), &record[4..], own);
+        SystemTable { is_view: record[3] == "v", ..table }
+    };
+    let mut all: Vec<_> = postgres::RELATIONS.iter().map(of_postgres).collect();
+    // PostgreSQL has given none of the oids just below a database's own.
+    for (oid, table) in (16_000..).zip(ours().filter(|table| !table.name.contains(' '))) {
+        if !all.iter().any(|own| own.name == table.name) {
+            debug_assert!(postgres::is_system_table(table.name), "{} is not listed", table.name);
+            all.push(SystemTable::new(PG_CATALOG_ID, table.name, oid, &[], Some(table)));
         }
-        all
-    })
+    }
+    all
 });
 
 /// The system's views, or else its tables.
@@ -151,7 +149,7 @@ pub fn all_of_kind(views: bool) -> impl Iterator<Item = &'static SystemTable> {
 
 /// Whether any of the catalogs' columns of this name is for oids. `None` if they have none.
 pub fn holds_oid(column: &str) -> Option<bool> {
-    static NAMES: LazyLock<host::Map<&str, bool>> = LazyLock::new(|| {
+    static NAMES: account::Lazy<host::Map<&str, bool>> = account::Lazy::new(|| {
         let mut names = host::Map::default();
         for own in ALL.iter().flat_map(|table| &table.columns) {
             *names.entry(own.name).or_default() |= own.ty.element().unwrap_or(own.ty) == Type::Oid;

@@ -188,22 +188,35 @@ fn reports_are_not_quadratic_and_a_column_of_one_value_is_found() {
          CREATE INDEX ON e (book); CREATE INDEX ON e (day);
          INSERT INTO e SELECT n, 1, n / 2, 'C' || n, n, n FROM generate_series(1, 5000) n",
     );
-    for text in [
-        "SELECT count(*) FROM e a JOIN e b ON a.transfer = b.transfer WHERE a.book = 1 AND b.book = 1",
-        "SELECT count(*) FROM e a JOIN e b ON a.transfer = b.transfer AND a.book = b.book",
-        "SELECT count(b.id) FROM e a LEFT JOIN e b ON a.transfer = b.transfer AND b.book = 1",
-        "SELECT count(*) FROM e a FULL JOIN e b ON lower(a.code) = lower(b.code) AND b.amount > 7",
-        "SELECT count(*) FROM e a WHERE NOT EXISTS (SELECT FROM e b WHERE b.transfer = a.day AND b.book = 1)",
-        "SELECT count(*) FROM e WHERE (transfer, code) NOT IN (SELECT day, code FROM e)",
-        "SELECT max(s) FROM (SELECT sum(amount) OVER (ORDER BY id ROWS 2500 PRECEDING) s FROM e) x",
-        "SELECT count(*) FROM e a FULL JOIN e b ON a.transfer = b.transfer AND a.amount < b.amount",
-        "SELECT count(*) FROM e a WHERE EXISTS (SELECT FROM e b JOIN e c ON c.id = b.day WHERE b.transfer = a.day)",
-        "SELECT id, (SELECT sum(amount) FROM e b WHERE b.transfer = a.day) FROM e a ORDER BY amount DESC LIMIT 3",
-        "SELECT (transfer, code) IN (SELECT day, code FROM e), count(*) FROM e GROUP BY 1",
-        "CREATE INDEX ON e (transfer, code);
+    // With the millions of steps that each may take. To compare every pair of rows would take 25 at least.
+    for (millions, text) in [
+        (2, "SELECT count(*) FROM e a JOIN e b ON a.transfer = b.transfer WHERE a.book = 1 AND b.book = 1"),
+        (2, "SELECT count(*) FROM e a JOIN e b ON a.transfer = b.transfer AND a.book = b.book"),
+        (2, "SELECT count(b.id) FROM e a LEFT JOIN e b ON a.transfer = b.transfer AND b.book = 1"),
+        (16, "SELECT count(*) FROM e a FULL JOIN e b ON lower(a.code) = lower(b.code) AND b.amount > 7"),
+        (
+            2,
+            "SELECT count(*) FROM e a WHERE NOT EXISTS (SELECT FROM e b WHERE b.transfer = a.day AND b.book = 1)",
+        ),
+        (2, "SELECT count(*) FROM e WHERE (transfer, code) NOT IN (SELECT day, code FROM e)"),
+        (2, "SELECT max(s) FROM (SELECT sum(amount) OVER (ORDER BY id ROWS 2500 PRECEDING) s FROM e) x"),
+        (20, "SELECT count(*) FROM e a FULL JOIN e b ON a.transfer = b.transfer AND a.amount < b.amount"),
+        (
+            2,
+            "SELECT count(*) FROM e a WHERE EXISTS (SELECT FROM e b JOIN e c ON c.id = b.day WHERE b.transfer = a.day)",
+        ),
+        (
+            2,
+            "SELECT id, (SELECT sum(amount) FROM e b WHERE b.transfer = a.day) FROM e a ORDER BY amount DESC LIMIT 3",
+        ),
+        (9, "SELECT (transfer, code) IN (SELECT day, code FROM e), count(*) FROM e GROUP BY 1"),
+        (
+            9,
+            "CREATE INDEX ON e (transfer, code);
          SELECT count(*) FROM e WHERE transfer IN (SELECT day FROM e) AND code IN (SELECT code FROM e)",
+        ),
     ] {
-        let run = within(20_000_000, &database, &statements(text, 0).unwrap());
+        let run = within(millions * 1_000_000, &database, &statements(text, 0).unwrap());
         assert!(run.is_ok_and(|run| run.result.is_ok()), "{text}");
     }
     assert_quick(

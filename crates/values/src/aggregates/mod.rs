@@ -5,7 +5,7 @@ mod ordered;
 mod pairs;
 mod values;
 
-use std::{collections::VecDeque, sync::LazyLock};
+use std::collections::VecDeque;
 
 use crate::{
     Env, Result, Routine, Type, Value,
@@ -28,8 +28,8 @@ type Start = fn() -> Box<dyn Fold>;
 type Aggregates = Table<Start>;
 pub type Aggregate = Routine<Start>;
 
-pub(crate) static AGGREGATES: LazyLock<Aggregates> =
-    LazyLock::new(|| Table::build(&[numbers::add, ordered::add, pairs::add, values::add]));
+pub(crate) static AGGREGATES: account::Lazy<Aggregates> =
+    account::Lazy::new(|| Table::build(&[numbers::add, ordered::add, pairs::add, values::add]));
 
 fn start<State: Fold + Default + 'static>() -> Box<dyn Fold> {
     Box::<State>::default()

@@ -40,8 +40,6 @@ pub(crate) mod text;
 mod time;
 mod unaccent;
 
-use std::sync::LazyLock;
-
 pub use bytes::partition_hash;
 pub use extension::{EXTENSIONS, Extension};
 pub use quoting::quote_identifier;
@@ -57,7 +55,7 @@ use crate::{
 type Scalars = Table<Scalar>;
 type Generators = Table<Generator>;
 
-pub(crate) static SCALARS: LazyLock<Scalars> = LazyLock::new(|| {
+pub(crate) static SCALARS: account::Lazy<Scalars> = account::Lazy::new(|| {
     Table::build(&[
         array::add,
         bits::add,
@@ -81,7 +79,7 @@ pub(crate) static SCALARS: LazyLock<Scalars> = LazyLock::new(|| {
         unaccent::add,
     ])
 });
-static GENERATORS: LazyLock<Generators> = LazyLock::new(|| {
+static GENERATORS: account::Lazy<Generators> = account::Lazy::new(|| {
     Table::build(&[
         array::add_generators,
         hstore::add_generators,

@@ -14,7 +14,7 @@ use crate::{Result, SqlError};
 const PATTERNS: &str = "A.D. A.M. AD AM B.C. BC CC DAY DDD DD DY D FF1 FF2 FF3 FF4 FF5 FF6 FX HH24 HH12 HH IDDD \
     ID IW IYYY IYY IY I J MI MM MONTH MON MS OF P.M. PM Q RM SSSSS SSSS SS TZH TZM TZ US WW W Y,YYY YYYY YYY YY Y";
 
-static NAMES: std::sync::LazyLock<Vec<&str>> = std::sync::LazyLock::new(|| PATTERNS.split(' ').collect());
+static NAMES: account::Lazy<Vec<&str>> = account::Lazy::new(|| PATTERNS.split(' ').collect());
 /// Each is looked for among all the patterns.
 const STEPS_PER_PIECE: usize = 50;
 
