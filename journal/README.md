@@ -192,7 +192,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 
 | Area | Entry | Status |
 |---|---|---|
-| committing | [A function that claims through a join conflicts with a new job](bug-a-claim-through-a-join-conflicts.md) | open |
 | committing | [Four coincidences let one lost object halve a payment](bug-a-lost-object-still-halved-a-payment.md) | open |
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
 | committing | [A whole payment across databases starves behind lockers](bug-a-whole-payment-starves-behind-lockers.md) | open |
@@ -229,6 +228,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | Area | Entry | Status |
 |---|---|---|
 | committing | [A claim still missed free rows at COMMIT](bug-a-claim-can-still-miss-free-rows.md) | fixed |
+| committing | [A claim through a join conflicted, and other claims stored wrong bills](bug-a-claim-through-a-join-conflicts.md) | fixed |
 | committing | [A voter that had lost the bucket stalled bystanders twice](bug-a-cut-off-voter-was-waited-for-twice.md) | fixed |
 | committing | [Clients that waited for a damaged decision heard only "run it again"](bug-a-damaged-decision-is-not-named.md) | fixed |
 | committing | [A job that failed could never be recorded](bug-a-failed-job-could-not-be-recorded.md) | fixed |

@@ -1,11 +1,18 @@
-# A function that claims through a join conflicts with a new job
+# A claim through a join conflicted, and other claims stored wrong bills
 
-Kind: bug. Area: committing. Status: open.
+Kind: bug. Area: committing. Status: fixed.
 
-This is the price of [a sound replay](bug-a-claim-can-still-miss-free-rows.md). a3d88760 and PostgreSQL commit these, and nothing wrong is stored.
+Independent tests of the fixes for replays, run by models, found these.
 
-An open transaction calls a function that writes, and returns the job that it has claimed. A job comes that it would now take, and COMMIT gets 40001. That happens if its query has a join or a subquery, if one of that query's variables has changed, or if the transaction had changed that table's rows before it searched them.
+- A function that claimed a job through a join, a subquery or a changed variable got 40001 when a new job came. So did a loop that had taken the key of a job which another then finished. a3d88760 commits these.
+- A transaction reserved as many units as were ordered, and billed for them. The order was raised before COMMIT, which billed three and reserved one. It took a search that called a function, a bare `pg_try_advisory_xact_lock`, or a bill in another statement. a3d88760 does this too.
+- A search passed over a row that its own transaction had overdrawn or inserted.
+- A session named as Debezium's lost its row locks at its first write, so a job was given out twice.
 
-We tried letting a join keep to its rows unless the transaction had written its other tables. An independent test, run by a model, then stored a wrong bill. Left to try: look the passed row up in the first run's snapshot, and skip it only if it was not there.
+**Cause.** A replay decided from the shape of each query whether it might pass over a free row. Debezium's reads were ended before a write even if they held locks.
 
-The test is `known_bug_a_function_that_claims_through_a_join_conflicts_with_an_urgent_job`.
+**Fix.** A replay is now [judged by the rows that it passes over and by all that it writes](what-a-replay-may-skip.md). Reads that hold locks stay in their transaction.
+
+A worker that stores the queue's depth beside its claim still gets 40001 when an urgent job comes. a3d88760 stored the new depth with the old job, which no serial order gives.
+
+**Tests.** `sim/tests/locked_code/claims.rs`.

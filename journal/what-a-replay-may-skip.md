@@ -4,29 +4,32 @@ Kind: decision. Area: committing. Status: current.
 
 COMMIT runs a statement again. To give a worker the same job, SKIP LOCKED must then pass over a job that has come to stand before it. But stored code [may go another way](bug-a-replay-skipped-free-rows.md), and must then see every free row.
 
-These rules were weighed. Only the first and the last were built.
-
 | A replay skips | What goes wrong |
 |---|---|
-| All that the first run did not take | It stores what no serial order gives |
+| All that the first run did not take, as in a3d88760 | It stores what no serial order gives |
 | Only what the first run skipped | A worker gets 40001 whenever an urgent job comes, its batch was not full, or its queue was empty |
-| Only what is locked, and as in the first rule if the answers then differ | A replay on a newer snapshot would hand out rows that it has not locked, and the second try is as wrong as the first rule |
-| All that the first run did not take, if it then changes just the same rows | Code that now needs a voucher, and does nothing if none is free, changes the same rows |
-| **Query by query** | Below |
+| What the shape of each query allows | We built this, and it leaked [three](bug-a-replay-dropped-a-claim.md) [times](bug-looser-replays-missed-free-rows.md) [over](bug-a-claim-through-a-join-conflicts.md). No query shows what the rest of its transaction reads |
+| Only rows that others have written since | A worker gets 40001 when an older job becomes ready through another row |
+| Anything, if it then writes what it wrote before | Two workers finish the last two children, and neither finds the parent |
+| **What both of the last two allow, but a search that is full may keep its choice** | Below |
 
-Each query that looks at locks is named by its text and by how often that has run. A first run lists *remarks* among its locks: which such queries ran and with what arguments, which took rows, which locks were busy, and whether it changed nothing.
+A replay first takes every free row. That is a serial order, and stands if the client was told the same. Otherwise a second replay keeps to the first run's rows, and is judged by what it does.
 
-- A query that took rows keeps to them. So does every query of a statement that changed nothing, such as an empty poll. In a write, that holds only for a query whose rows go straight to the client, or that reads no table.
-- So does a query that ran with the same arguments, if only another's change can have brought a row in. That row counts as still locked by its writer. It must involve one table, once, which the transaction had not updated before it first searched it.
-- In a function that mentions such locks, a `FOR` loop's rows are remarked too. At a row that is new, it is refused advisory locks and the rows of the loop's tables, on the same terms.
-- Any other query skips only rows that are locked now, or were busy the first time.
-- If a replay has passed over a free row and either run changes something, each query that did so must have found rows of its own, and all of the first run's rows must have been found. Otherwise it is a conflict.
-- At COMMIT all this is only the fallback. A run that [takes every free row](bug-a-replay-dropped-a-claim.md) stands instead, if it gives the same answers.
+**Which rows it may pass over.** One of these must hold.
+
+- The search took just as many rows in the free replay, so only its choice differs.
+- Another transaction has written that row since, so that it counts as still locked. The owner compares the row in the transaction's snapshot and on the tip. It need not look if the search judges each row of one table alone, with the same arguments and after the same writes of its own.
+
+**What it may write.** Each step remarks two hashes for each searched table: of the rows that the transaction has left there, and of all that was written by statements which read it. The replay must come to the same. To add to a number counts as the same write whatever others have added.
+
+- Statements that come with COMMIT first run as steps, if a search has read more than its own rows.
+- A deferred trigger, or a statement after a move to a newer snapshot, has no first run. It conflicts if it writes and reads a table that such a search consulted.
 - A replay before COMMIT [may take no new row](bug-a-move-handed-out-a-job-without-its-lock.md).
+
+**What this gives up.** A search is true of the moment at which it ran, as in PostgreSQL, so a plain read after a move may show a job that it passed over. An advisory key has no row to look up, and a new owner may lack the snapshot. A search through a join that came up short then gets 40001 when a job comes.
 
 **Formats.** Remarks use the messages that there were. The one for a busy lock is a new variant in format 13, and [a name until then](bug-an-upgrade-failed-open-workers.md).
 
-**Cost.** Two reads of SQLite's count of changes for each statement, and a few bytes for each such query, each turn of such a loop, and each row that was skipped.
-At first only the queries that took rows were remarked. That [refused ordinary workers](bug-stricter-locks-refuse-four-transactions.md), which we did not foresee.
+**Cost.** An open transaction hashes the first 100,000 rows that it writes. A worker's COMMIT replays twice when a new job stands before its own.
 
-`workers_keep_what_they_were_told_when_jobs_come_and_go` holds one side of the rule, and `a_search_that_its_own_writes_have_changed_skips_no_free_row` the other.
+The tests are in `sim/tests/locked_code/claims.rs`.

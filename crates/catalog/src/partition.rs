@@ -153,4 +153,9 @@ impl Catalog {
     pub fn locked_as(&self, table: &Table) -> Id {
         self.upwards(table).take_while(|it| it.primary_key().is_some()).last().unwrap_or(table).id
     }
+
+    /// The outermost table that has its rows.
+    pub fn root_of(&self, table: &Table) -> Id {
+        self.upwards(table).last().unwrap_or(table).id
+    }
 }

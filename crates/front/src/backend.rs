@@ -285,6 +285,16 @@ pub trait Transaction: Send + 'static {
         cancel: &Cancel,
     ) -> impl Future<Output = Result<Answer, SqlError>> + Send;
 
+    fn holds_locks(&self) -> bool {
+        false
+    }
+
+    /// Whether it has looked for free rows by what other rows hold. COMMIT can keep to what it found only if all its
+    /// statements have run before.
+    fn has_consulted_tables(&self) -> bool {
+        false
+    }
+
     /// Whether its next query could be detached. No past moment holds only some of a transaction's writes.
     fn may_detach(&self) -> bool {
         false

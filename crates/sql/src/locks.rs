@@ -2,9 +2,11 @@
 //! answer. Its caller keeps the locks, and runs the statement again if it had to wait.
 
 mod definitions;
+mod findings;
 mod footprint;
 mod notes;
 mod replay;
+mod trace;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -12,8 +14,14 @@ use serde::{Deserialize, Serialize};
 use values::Cell;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub use self::footprint::Footprint;
-pub(crate) use self::notes::{Loop, Mark, NewRows, Notes};
+pub use self::{
+    findings::{Findings, RowName},
+    footprint::Footprint,
+};
+pub(crate) use self::{
+    notes::{Loop, Mark, NewRows, Notes},
+    trace::Written,
+};
 use crate::catalog::Id;
 
 /// Stands for a table whose rows are [definitions](Wanted::on_definition).
@@ -159,8 +167,9 @@ pub struct Locking {
     pub is_taken: Option<IsTaken>,
     /// Those that an earlier run has waited for in vain. Stored code gets their errors, and may catch them.
     pub refused: Vec<Wanted>,
-    /// A replay need not keep to the rows of its first run.
-    pub takes_free_rows: bool,
+    /// A replay [keeps](replay) to the rows of its first run.
+    pub keeps_rows: bool,
+    pub findings: Option<Arc<parking_lot::Mutex<Findings>>>,
 }
 
 /// What a statement that has run a block with handlers says of its locks.

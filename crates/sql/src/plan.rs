@@ -44,8 +44,10 @@ pub struct Plan {
     /// It does so with SKIP LOCKED or NOWAIT.
     pub probes_locks: bool,
     pub tries_advisory_lock: bool,
-    /// The tables that it reads, as often as it does so, and as their rows are locked.
+    /// The tables that it reads, as often as it does so, with each partition named by its root.
     pub searched: Arc<[Id]>,
+    /// It has an aggregate or a window function.
+    pub combines_rows: bool,
     /// The locks that it takes on whole tables, besides those for its writes.
     pub table_locks: Vec<Wanted>,
     /// If those are all plain tables of its outermost FROM: each, with the types of its key. The keys follow the result's columns.
@@ -413,6 +415,7 @@ pub struct Writer {
     pub within: Vec<(Router, Id)>,
     /// See [`Catalog::locked_as`](crate::catalog::Catalog::locked_as).
     pub locked_as: Id,
+    pub root: Id,
     pub uniques: Vec<Unique>,
     /// Its own foreign keys.
     pub parents: Vec<Link>,

@@ -358,11 +358,6 @@ impl Statement {
         self.grants.iter_mut().for_each(|grants| grants.took = Some(took.iter().copied().collect()));
     }
 
-    /// Whether its first run took a lock that it would not have waited for.
-    pub fn has_claimed(&self) -> bool {
-        self.rows_taken().is_some_and(|all| all.iter().any(|it| matches!(it, Target::Row(_))))
-    }
-
     pub(crate) fn rows_taken(&self) -> Option<Arc<[Target]>> {
         self.grants.as_ref()?.took.clone()
     }

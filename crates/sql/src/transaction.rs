@@ -122,6 +122,10 @@ impl<'a> Transaction<'a> {
         })
     }
 
+    pub fn contents_of(&self, rows: &[&crate::locks::RowName]) -> Result<Vec<Option<u64>>> {
+        rows.iter().map(|row| row.contents(self.connection, &self.schema.catalog)).collect()
+    }
+
     /// Runs the statements and commits them. Returns whether the database then holds anything.
     pub fn run(
         &mut self,
@@ -285,7 +289,7 @@ impl<'a> Transaction<'a> {
         } else {
             self.work(runner, plan, statement)
         };
-        let ended = self.connection.context().locks.end_statement(self.connection.sqlite().total_changes());
+        let ended = self.connection.context().locks.end_statement();
         if ended.is_err() {
             self.connection.context().error = None;
         }
@@ -441,7 +445,7 @@ impl<'a> Transaction<'a> {
             statement.naming.check_absent()?;
         }
         context.counters.begin(statement);
-        context.locks.begin_statement(statement, plan, self.connection.sqlite().total_changes());
+        context.locks.begin_statement(statement, plan);
         if !Arc::ptr_eq(&context.catalog, &self.schema.catalog) {
             context.catalog = self.schema.catalog.clone();
         }

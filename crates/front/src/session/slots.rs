@@ -376,7 +376,7 @@ impl<B: Backend> Session<'_, B> {
     pub(super) fn end_reads_before_a_watermark(&mut self) {
         let has_only_read = !self.block.has_written && self.pending.is_empty() && self.block.savepoints == 0;
         if has_only_read && self.settings.current.application_name() == DEBEZIUM {
-            self.block.interactive = None;
+            self.block.interactive.take_if(|reads| !reads.holds_locks());
         }
     }
 

@@ -415,6 +415,7 @@ impl<B: Backend> Session<'_, B> {
             || self.pending.is_under_savepoint()
             || self.has_block_of_code()
             || self.holds_unsettled_cursor()
+            || self.block.interactive.as_ref().is_some_and(|it| it.has_consulted_tables())
         {
             self.run_pending_in_passing().await?;
         }

@@ -619,6 +619,14 @@ impl Transaction for Interactive {
         self.read_window(query, number, cancel).await.map_err(Refusal::into_error)
     }
 
+    fn holds_locks(&self) -> bool {
+        self.touched.iter().any(|touched| touched.steps.may_hold_locks())
+    }
+
+    fn has_consulted_tables(&self) -> bool {
+        self.touched.iter().any(|touched| touched.steps.has_consulted_tables())
+    }
+
     fn may_detach(&self) -> bool {
         !self.has_written()
     }

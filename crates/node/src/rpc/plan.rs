@@ -141,6 +141,11 @@ impl Part {
         self.all_statements().any(Statement::may_write)
     }
 
+    /// Whether its earlier steps have looked for free rows.
+    pub fn has_searched(&self) -> bool {
+        self.earlier.iter().any(|step| step.statement.has_searched())
+    }
+
     /// The window of a query's rows that it asks for, if that is all that it does.
     pub fn window(&self) -> Option<u32> {
         if let [only] = &self.statements[..] { only.window() } else { None }

@@ -9,6 +9,7 @@ pub mod capture;
 mod checkpoints;
 pub mod claims;
 pub mod closing;
+mod earlier;
 mod expires;
 pub mod expiry;
 pub mod filing;

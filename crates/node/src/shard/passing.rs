@@ -46,7 +46,7 @@ pub fn locking(shard: &Shard, part: &Part, goal: Goal, passing: Option<&Passing>
         }) as IsTaken
     });
     let refused = passing.map(|it| it.refused.clone()).unwrap_or_default();
-    Locking { listing, is_taken, refused, takes_free_rows: false }
+    Locking { listing, is_taken, refused, ..Locking::default() }
 }
 
 /// Whether work that has been done already may have touched what another transaction has locked by now.

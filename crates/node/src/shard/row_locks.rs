@@ -158,6 +158,8 @@ pub struct Holder {
     pub reservation: Mutex<Option<Reservation>>,
     /// The tip when it last took a lock. Its rows have not changed since, but may have changed and changed back before.
     pub holds_since: Mutex<Version>,
+    /// Rows that its searches may pass over, though the snapshot that it has moved to has them.
+    pub written_by_others: Mutex<Set<Target>>,
     is_broken: AtomicBool,
 }
 
@@ -208,9 +210,15 @@ impl RowLocks {
         self.is_in_use.store(true, SeqCst);
         let (known, _) = state.holders.entry(transaction).or_default();
         known.upgrade().unwrap_or_else(|| {
-            let (reservation, holds_since, is_broken) = Default::default();
-            let holder =
-                Arc::new(Holder { locks: self.clone(), transaction, reservation, holds_since, is_broken });
+            let (reservation, holds_since, written_by_others, is_broken) = Default::default();
+            let holder = Arc::new(Holder {
+                locks: self.clone(),
+                transaction,
+                reservation,
+                holds_since,
+                written_by_others,
+                is_broken,
+            });
             *known = Arc::downgrade(&holder);
             holder
         })

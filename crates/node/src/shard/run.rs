@@ -17,6 +17,7 @@ use sql::{
 use values::{SqlError, SqlState};
 
 use super::{
+    earlier::Earlier,
     lock_waits::LockWaits,
     passing::{Passing, locking, may_pass_a_lock},
     pins::Pins,
@@ -260,15 +261,15 @@ impl Runner {
         if effort.long {
             return Err(Need::Thread.into());
         }
-        let (overlay, locking) = self.starting_point(shard, image, part, goal, effort);
+        let (earlier, locking) = self.starting_point(shard, image, part, goal, effort);
         let began = self.host.now();
         let performed = self.briefly(part.tenant(), |budget| {
             let options = RunOptions { budget, locking: locking.clone(), ..inline(shard, goal) };
             perform(
                 &|image, all, options| self.shared.engine.run(image, all, options),
-                self.shared.engine.capture.round(),
+                &self.shared.engine,
                 image,
-                overlay.as_ref(),
+                &earlier,
                 part,
                 options,
             )
@@ -294,18 +295,21 @@ impl Runner {
         part: &Part,
         goal: Goal,
         effort: &Effort,
-    ) -> (Option<Image>, sql::locks::Locking) {
+    ) -> (Earlier, sql::locks::Locking) {
         let mut locking = locking(shard, part, goal, effort.passing.as_deref());
         locking.refused.extend(&effort.refused);
         if effort.compares_rows {
-            locking.listing = sql::locks::Listing::Contents;
+            (locking.listing, locking.keeps_rows) = (sql::locks::Listing::Contents, true);
         }
         // Running them again is how it comes to wait for a row that has been locked since.
         let is_clear = |overlay: &Image| {
             let owed = sql::Owed::of(overlay).filter(|_| locking.is_taken.is_some());
             !owed.is_some_and(|owed| may_pass_a_lock(shard, part, &owed.footprint))
         };
-        (self.pins.overlay_of(part, shard, image).filter(is_clear), locking)
+        let overlay = self.pins.overlay_of(part, shard, image).filter(is_clear);
+        let pin = part.ran_on.filter(|_| part.has_searched()).and_then(|pin| self.pins.get(pin, shard).ok());
+        let searched = pin.and_then(|pin| Some(Box::new((pin.base.state, shard.row_locks_of(part)?))));
+        (Earlier { overlay, searched }, locking)
     }
 
     /// Finds a statement's types, fetching pages and moving to a thread as needed.
@@ -444,15 +448,14 @@ impl Runner {
         if self.shared.config.tuning.threads_may_block {
             effort.held = Held::default();
         }
-        let (overlay, locking) = self.starting_point(shard, image, part, goal, effort);
+        let (earlier, locking) = self.starting_point(shard, image, part, goal, effort);
         let (base, whole, pages) = (image.clone(), part.clone(), self.shared.pages.clone());
         let progress = Arc::new(Progress::new(part.all_statements().next().and_then(|it| it.timeout)));
         let (watched, spill) = (progress.clone(), Mutex::new(effort.spill.take()));
         let moves_table = effort.moves_table;
         let streaming = effort.ground.clone().map(|ground| (ground, self.pins.clone(), self.shared.clone()));
         let work = move |engine: &Engine, options: RunOptions| {
-            let round = engine.capture.round();
-            let engine: Run<'_> = &|image, statements, options| match (&streaming, statements) {
+            let run: Run<'_> = &|image, statements, options| match (&streaming, statements) {
                 (Some((ground, pins, shared)), [only]) => {
                     pins.streams.run(shared, ground, image, only, options)
                 }
@@ -460,7 +463,7 @@ impl Runner {
             };
             let options =
                 RunOptions { progress: Some(&progress), moves_table, locking: locking.clone(), ..options };
-            let run = || perform(engine, round, &base, overlay.as_ref(), &whole, options);
+            let run = || perform(run, engine, &base, &earlier, &whole, options);
             let (performed, base) = match spill.lock().take() {
                 Some(spill) => {
                     spill.during(run).map_err(|error| Stop::OverLimit(sql::cannot_sort(&error).into()))?
@@ -606,37 +609,37 @@ async fn overrun(host: &Host, progress: &Progress) {
 /// [`Engine::run`], or what stands for it.
 type Run<'a> = &'a dyn Fn(&Image, &[&Statement], &RunOptions) -> Result<sql::Run, Stop>;
 
-/// COMMIT gives SKIP LOCKED every free row, as a serial order would. Only if its client was told otherwise does it keep to
+/// A replay gives SKIP LOCKED every free row, as a serial order would. Only if its client was told otherwise does it keep to
 /// the rows of the first run.
 fn perform(
     run: Run,
-    round: sql::feed::Round,
+    engine: &Engine,
     image: &Image,
-    overlay: Option<&Image>,
+    earlier: &Earlier,
     part: &Part,
     options: RunOptions,
 ) -> Result<Ran, Halt> {
-    let attempt = |takes_free_rows| {
-        let locking = sql::locks::Locking { takes_free_rows, ..options.locking.clone() };
-        perform_once(
-            run,
-            round,
-            image,
-            overlay.filter(|_| !takes_free_rows),
-            part,
-            RunOptions { locking, cancel: options.cancel.clone(), ..options },
-        )
+    let round = engine.capture.round();
+    if earlier.overlay.is_some() || !part.has_searched() {
+        return perform_once(run, round, image, earlier.overlay.as_ref(), part, options);
+    }
+    let findings = Arc::<Mutex<sql::locks::Findings>>::default();
+    let attempt = |keeps_rows| {
+        let locking =
+            sql::locks::Locking { keeps_rows, findings: Some(findings.clone()), ..options.locking.clone() };
+        let own = RunOptions { locking, cancel: options.cancel.clone(), ..options };
+        let ran = perform_once(run, round, image, None, part, own)?;
+        let stands = earlier.excuses(&findings.lock(), engine, image, &options).map_err(Halt::Stopped)?;
+        stands.then_some(ran).ok_or(Halt::Conflict)
     };
-    let kept = attempt(false);
-    let may_differ = match &kept {
-        Ok(ran) => ran.footprint.has_missed_rows,
-        Err(Halt::Conflict) => part.earlier.iter().any(|step| step.statement.has_claimed()),
-        Err(Halt::Stopped(_)) => false,
-    };
-    match (options.last && may_differ).then(|| attempt(true)) {
-        None | Some(Err(Halt::Conflict)) => kept,
-        Some(Ok(free)) if free.image.is_none() && kept.is_ok() => kept,
-        Some(free) => free,
+    match attempt(false) {
+        Err(Halt::Conflict) => attempt(true),
+        // It may have failed for a job that its client never had.
+        Ok(free) if free.image.is_none() => match attempt(true) {
+            Err(Halt::Conflict) => Ok(free),
+            kept => kept,
+        },
+        free => free,
     }
 }
 

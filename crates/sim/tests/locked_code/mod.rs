@@ -1,5 +1,7 @@
 //! Locks where they meet stored code, errors, deferred work and the second run at COMMIT.
 
+mod claims;
+
 use futures::join;
 use lab::client::{Connection, Login};
 use sim::Cluster;
@@ -659,23 +661,6 @@ fn a_claim_does_not_keep_to_its_rows_once_its_subquery_wants_more() {
             "2:1",
             "it has passed over free rows"
         );
-    });
-}
-
-#[test]
-#[should_panic(expected = "the worker has lost its commit")]
-fn known_bug_a_function_that_claims_through_a_join_conflicts_with_an_urgent_job() {
-    on_three_nodes(async |cluster| {
-        let body = "DELETE FROM jobs WHERE id = (SELECT id FROM jobs, balance ORDER BY id LIMIT 1 FOR UPDATE OF jobs SKIP LOCKED) \
-            RETURNING id INTO job";
-        let claim = function("claim(OUT job int)", "int", body);
-        let (mut worker, mut producer) =
-            two_after(cluster, &format!("{JOBS}; INSERT INTO jobs VALUES (5); {claim}")).await;
-        assert_eq!(
-            [worker.say("BEGIN; SELECT claim()").await, producer.say("INSERT INTO jobs VALUES (1)").await],
-            ["5", ""]
-        );
-        assert_eq!(worker.say("COMMIT").await, "", "the worker has lost its commit");
     });
 }
 

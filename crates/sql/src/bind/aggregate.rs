@@ -76,6 +76,7 @@ fn arguments<'e>(call: &Call<'e>) -> Result<Vec<&'e Expr>> {
 
 impl Binder<'_> {
     pub(super) fn aggregate_or_window(&mut self, call: &Call) -> Result<Typed> {
+        self.combines_rows = true;
         let value = self.aggregate_or_window_by_ranks(call)?;
         let is_rank = matches!(value.ty, Type::Enum(_)) && ["min", "max"].contains(&&*call.name);
         Ok(if is_rank { self.unranked(value.clone(), value.ty) } else { value })

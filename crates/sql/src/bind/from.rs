@@ -407,7 +407,7 @@ impl Binder<'_> {
         let mut source = match relation {
             Relation::Table(table) => {
                 self.reads.extend(self.catalog.sharing_rows(table));
-                self.searched.push(self.catalog.locked_as(table));
+                self.searched.push(self.catalog.root_of(table));
                 self.note_indexes(table);
                 let source = self.new_source();
                 let fields = table_fields(table, Place::Source(&source));

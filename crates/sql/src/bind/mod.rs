@@ -357,6 +357,7 @@ pub struct Binder<'a> {
     probes_locks: bool,
     tries_advisory_lock: bool,
     searched: Vec<Id>,
+    combines_rows: bool,
     table_locks: Vec<crate::locks::Wanted>,
     reads_in_zone: bool,
     /// Each constant that is read at each run, since its meaning depends on the session or the time.
@@ -465,6 +466,7 @@ impl<'a> Binder<'a> {
             probes_locks: false,
             tries_advisory_lock: false,
             searched: Default::default(),
+            combines_rows: false,
             table_locks: Vec::new(),
             reads_in_zone: false,
             unsettled: Vec::new(),
@@ -621,6 +623,7 @@ pub fn plan(
         probes_locks: runs && plan.probes_locks,
         tries_advisory_lock: runs && plan.tries_advisory_lock,
         searched: plan.searched.clone(),
+        combines_rows: plan.combines_rows,
         table_locks: if runs { plan.table_locks.clone() } else { Vec::new() },
         reads_afresh: false,
         reads_in_zone: plan.reads_in_zone,
@@ -710,14 +713,14 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         |(at, field): (usize, &Field)| (field.value.alias == Some(Alias::FromZero)).then_some(at);
     let columns: Option<Arc<[_]>> = fields.as_ref().map(|fields| fields.iter().map(column).collect());
     if let Work::Steps(members, step) = &work
-        && !binder.searched.is_empty()
+        && (!binder.searched.is_empty() || binder.tries_advisory_lock)
     {
         for step in members.iter().map(|member| &member.step).chain([step]) {
             if let crate::plan::Step::Write(write) = step
                 && !matches!(write.kind, crate::plan::WriteKind::Insert(..))
-                && !binder.searched.contains(&write.table.locked_as)
+                && !binder.searched.contains(&write.table.root)
             {
-                binder.searched.push(write.table.locked_as);
+                binder.searched.push(write.table.root);
             }
         }
     }
@@ -736,6 +739,7 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         probes_locks: binder.probes_locks,
         tries_advisory_lock: binder.tries_advisory_lock,
         searched: binder.searched.into(),
+        combines_rows: binder.combines_rows,
         table_locks: binder.table_locks,
         reads_afresh: !binder.reads_afresh.is_empty()
             || interpreted::has_volatile(binder.catalog, &binder.interpreted),

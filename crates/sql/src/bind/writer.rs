@@ -139,6 +139,7 @@ impl Binder<'_> {
         Ok(Writer {
             within,
             locked_as: self.catalog.locked_as(table),
+            root: self.catalog.root_of(table),
             router: table
                 .is_partitioned()
                 .then(|| Router::new(table, self.catalog.partitions(table.id)))

@@ -3,7 +3,7 @@
 
 use std::{mem, sync::Arc};
 
-use super::{IfLocked, Mode, Wanted};
+use super::{IfLocked, Mode, Wanted, trace::Trace};
 use crate::catalog::Id;
 
 /// Beyond so many locks, which take 2.4 MB, only their tables are kept.
@@ -21,14 +21,10 @@ pub struct Footprint {
     /// The tables in which it has changed or referred to rows that it does not list.
     unlisted: Vec<Id>,
     pub(super) written: Vec<Id>,
-    /// The tables in which it had updated or deleted rows before it first looked for a free one there.
-    pub(super) stirred: Vec<Id>,
-    pub(super) probed: Vec<Id>,
+    pub(super) trace: Trace,
     /// The locks that each deferred foreign key takes when it is checked.
     deferred: Option<Arc<Vec<(Id, Wanted)>>>,
     pub(super) is_of_steps: bool,
-    /// The replay of a write has passed over a free row.
-    pub has_missed_rows: bool,
 }
 
 pub(super) fn include(tables: &mut Vec<Id>, table: Id) {
@@ -53,18 +49,11 @@ impl Footprint {
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.count == 0 && self.written.is_empty() && self.probed.is_empty()
+        self.count == 0 && self.written.is_empty() && self.trace.is_empty()
     }
 
     pub(crate) fn size_in_bytes(&self) -> usize {
         self.count * size_of::<Wanted>()
-    }
-
-    /// Whether a search of these tables, which the first run made with the same arguments, may pass over what it did not find
-    /// then. A row that is new or changed counts as still locked by its writer. But no other row may have brought it in, and
-    /// no write of ours.
-    pub(super) fn may_miss_rows(&self, searched: &[Id]) -> bool {
-        matches!(searched, [only] if !self.stirred.contains(only))
     }
 
     pub(super) fn is_full(&self) -> bool {

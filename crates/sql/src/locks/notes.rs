@@ -1,14 +1,19 @@
 //! Noting the locks of the statement that is running. They are listed however it ends, since an error that it raises may
 //! rest on a row that it should have waited for.
 
-use std::{collections::BTreeSet, mem, ops::Range, sync::Arc};
+mod searches;
+
+use std::{collections::BTreeSet, mem, ops::Range};
 
 use values::{Cell, Result, SqlError, SqlState, Value, fail};
 
+pub(crate) use self::searches::Loop;
+use self::searches::Search;
 use super::{
-    Footprint, Guarded, IfLocked, Listing, Locking, Mode, Target, Wanted,
+    Footprint, Guarded, IfLocked, Listing, Locking, Mode, RowName, Target, Wanted,
     footprint::include,
-    replay::{self, EVERY_QUERY, NO_QUERY, Names, Replay},
+    replay::{NO_QUERY, Names, Replay},
+    trace::Doings,
 };
 use crate::{Answer, Statement, catalog::Id, plan::Plan};
 
@@ -35,13 +40,16 @@ pub(crate) struct Notes {
 
 #[derive(Default)]
 struct OfStatement {
+    seed: u64,
     is_step: bool,
     may_write: bool,
     replay: Option<Replay>,
+    /// Deferred triggers have none, though they go by the replay of the statement that deferred them.
+    has_first_run: bool,
+    has_passed_free_row: bool,
+    doings: Doings,
     /// Whether it reads back what it changes.
     returns_rows: bool,
-    /// The connection's count of changed rows when it began.
-    changes_before: u64,
     wanted: Vec<Wanted>,
     /// Set once it has entered a block with handlers: the parts of `wanted` that those have undone, in order.
     undone: Option<Vec<Range<usize>>>,
@@ -49,8 +57,8 @@ struct OfStatement {
     /// Whether it has run a query that would not wait for a lock.
     has_probed: bool,
     names: Names,
-    /// Set while a loop is at a row that its first run did not have: the tables that the row is from.
-    new_turn: Option<Arc<[Id]>>,
+    /// Set while a loop is at a row that its first run did not have: the query that the row is from.
+    new_turn: Option<Search>,
     /// Some of its rows have been cut off as a [window](crate::window).
     is_cut: bool,
     query: Query,
@@ -63,40 +71,36 @@ pub(crate) struct Query {
     depth: usize,
     /// Given at the latest when it first asks whether to skip a row.
     name: Option<u32>,
-    /// Whether it reads any table.
-    searches: bool,
-    /// Its rows go to the client.
-    is_shown: bool,
-    /// The tables that it searches, if the first run did so with the same arguments.
-    repeats: Option<Arc<[Id]>>,
-    has_passed_free_row: bool,
-    has_retaken: bool,
+    /// A hash.
+    text: u64,
+    search: Option<Search>,
+    /// How many locks it has taken without waiting.
+    taken: usize,
+    /// The table in which it has been allowed to pass over free rows, and whether those must be others' writes.
+    has_passed_in: Option<(Id, bool)>,
+    /// If it writes, a hash of its text and arguments.
+    request: Option<u64>,
+    /// It has read a table, or stored code inside it has.
+    has_read: bool,
     /// It fails at its end, since this lock was not to be had.
     refused: Option<Wanted>,
-}
-
-/// A loop over a query's rows, whose body may try to lock them.
-pub(crate) struct Loop {
-    name: u32,
-    searched: Arc<[Id]>,
-    outer_turn: Option<Arc<[Id]>>,
 }
 
 /// Where a block with handlers began.
 pub(crate) struct Mark(usize, NewRows);
 
 impl Notes {
-    pub fn begin_statement(&mut self, statement: &Statement, plan: &Plan, changes: u64) {
+    pub fn begin_statement(&mut self, statement: &Statement, plan: &Plan) {
         self.own = OfStatement {
+            seed: statement.seed,
             is_step: statement.is_step(),
             may_write: statement.may_write(),
             replay: statement.rows_taken().map(Replay::new),
             returns_rows: plan.columns.is_some(),
-            changes_before: changes,
+            has_first_run: statement.rows_taken().is_some() && !statement.is_by_commit(),
             ..OfStatement::default()
         };
         self.footprint.is_of_steps |= self.own.is_step;
-        self.own.query.is_shown = plan.columns.is_some();
         self.begin_plan(plan, 0, &[]);
     }
 
@@ -106,18 +110,12 @@ impl Notes {
     }
 
     /// Gives the error that takes the place of the statement's own outcome, if there is one.
-    pub fn end_statement(&mut self, changes: u64) -> Result<()> {
-        self.end_query(Query::default())?;
-        let has_changed = changes != self.own.changes_before;
-        if self.hands_out_unlocked_row() || self.own.replay.as_ref().is_some_and(|it| !it.stands(has_changed))
-        {
+    pub fn end_statement(&mut self) -> Result<()> {
+        let ended = self.end_query(Query::default());
+        if !self.stands() || self.hands_out_unlocked_row() {
             fail!(RETRY, "the rows that SKIP LOCKED would take have changed");
-        } else if (self.own.has_probed || !self.own.names.is_empty()) && !has_changed {
-            self.remark(Wanted::remark_on_query(EVERY_QUERY));
         }
-        self.footprint.has_missed_rows |=
-            self.own.may_write && self.own.replay.as_ref().is_some_and(|it| it.has_passed_free_row);
-        Ok(())
+        ended
     }
 
     /// A replay takes no locks. So while its transaction stays open, it may not take a row that the first run did not.
@@ -150,19 +148,10 @@ impl Notes {
         mem::replace(&mut self.own.query, Query { depth, ..Query::default() })
     }
 
-    /// The query has given or changed so many rows. If it has more to serve than the first time, it needs more free ones.
-    pub fn note_count(&mut self, count: u64) {
-        if let Some(name) = self.own.query.name.filter(|_| self.own.query.searches && self.own.is_step) {
-            self.own.query.has_retaken &= self.come_to(replay::name(&(name, count)));
-        }
-    }
-
     pub fn end_query(&mut self, outer: Query) -> Result<()> {
+        self.end_search();
         let query = mem::replace(&mut self.own.query, outer);
-        if let Some(replay) = self.own.replay.as_mut().filter(|_| query.has_passed_free_row) {
-            replay.has_passed_free_row = true;
-            replay.has_strayed |= !query.has_retaken;
-        }
+        self.own.query.has_read |= query.has_read;
         query.refused.map_or(Ok(()), |wanted| Err(wanted.refusal()))
     }
 
@@ -199,7 +188,7 @@ impl Notes {
         }
         // A simple expression in stored code is evaluated without a query of its own.
         let outer = (depth != self.own.query.depth).then(|| self.begin_query(depth));
-        let has_it = wanted.if_locked != IfLocked::Skip || !self.skips(&wanted);
+        let has_it = wanted.if_locked != IfLocked::Skip || !self.skips(&wanted, None);
         if has_it {
             self.want(wanted);
         }
@@ -216,43 +205,13 @@ impl Notes {
         }
     }
 
-    fn name(&mut self) -> u32 {
-        let OfStatement { query, names, has_probed, .. } = &mut self.own;
-        *has_probed = true;
-        *query.name.get_or_insert_with(|| names.next(0))
-    }
-
-    /// Remarks that the statement has come to this. Returns whether it is a replay whose first run did too.
-    fn come_to(&mut self, name: u32) -> bool {
-        self.remark(Wanted::remark_on_query(name));
-        self.own.replay.as_ref().is_some_and(|replay| replay.came_to(name))
-    }
-
     pub fn is_step(&self) -> bool {
         self.own.is_step
     }
 
-    /// `None` if the first run had no such loop.
-    pub fn begin_loop(&mut self, plan: &Plan, text: u64, arguments: &[Value]) -> Option<Loop> {
-        plan.searched.iter().for_each(|&table| include(&mut self.footprint.probed, table));
-        let name = replay::name(&(self.own.names.next(!text), arguments));
-        let (searched, outer_turn) = (plan.searched.clone(), self.own.new_turn.clone());
-        (!searched.is_empty() && (self.come_to(name) || self.own.replay.is_none())).then_some(Loop {
-            name,
-            searched,
-            outer_turn,
-        })
-    }
-
-    /// Without a row, the loop is over.
-    pub fn turn(&mut self, of: &Loop, row: Option<&[Value]>) {
-        let is_new = row.is_some_and(|row| !self.come_to(replay::name(&(of.name, row))));
-        let own = (is_new && self.own.replay.is_some()).then(|| of.searched.clone());
-        self.own.new_turn = own.or_else(|| of.outer_turn.clone());
-    }
-
-    pub fn skips(&mut self, wanted: &Wanted) -> bool {
-        let name = self.name();
+    /// An advisory lock has no `row`.
+    pub fn skips(&mut self, wanted: &Wanted, row: Option<&dyn Fn() -> RowName>) -> bool {
+        self.name();
         match &self.own.replay {
             Some(replay) if replay.has(wanted.target) => false,
             Some(replay) if replay.is_of_last_release() || replay.was_busy(wanted) => true,
@@ -260,24 +219,8 @@ impl Notes {
                 wanted.remarks_on_busy().into_iter().for_each(|it| self.remark(it));
                 true
             }
-            _ => !self.locking.takes_free_rows && self.passes_free_row(name, wanted.table),
+            _ => self.passes_free_row(wanted, row),
         }
-    }
-
-    fn passes_free_row(&mut self, name: u32, table: Id) -> bool {
-        let OfStatement { replay: Some(replay), query, new_turn, may_write, .. } = &mut self.own else {
-            return false;
-        };
-        let is_of_turn = |searched: &&Arc<[Id]>| searched.contains(&table) || !query.searches;
-        let mut searches = query.repeats.iter().chain(new_turn.iter().filter(is_of_turn));
-        if searches.any(|searched| self.footprint.may_miss_rows(searched)) {
-            replay.has_passed_free_row = true;
-            return true;
-        }
-        // Any other search is of use to a write only as it is now, unless the client has seen its very rows.
-        let may_keep = !query.searches || !*may_write || query.is_shown;
-        query.has_passed_free_row |= may_keep && replay.keeps_to_its_rows(name);
-        query.has_passed_free_row
     }
 
     fn is_refused(&self, wanted: &Wanted) -> bool {
@@ -293,13 +236,8 @@ impl Notes {
     /// For the query that has just begun. `text` is a hash.
     pub fn begin_plan(&mut self, plan: &Plan, text: u64, arguments: &[Value]) {
         self.own.has_probed |= plan.probes_locks;
-        self.own.query.searches = !plan.searched.is_empty();
-        if (plan.probes_locks || plan.tries_advisory_lock) && self.own.query.searches && self.own.is_step {
-            plan.searched.iter().for_each(|&table| include(&mut self.footprint.probed, table));
-            let name = *self.own.query.name.insert(replay::name(&(self.own.names.next(text), arguments)));
-            let is_repeated = self.come_to(replay::name(&name));
-            self.own.query.repeats = is_repeated.then(|| plan.searched.clone());
-        }
+        self.own.query.text = text;
+        self.follow_query(plan, text, arguments);
         plan.table_locks.iter().for_each(|&lock| self.want(lock));
     }
 
@@ -307,9 +245,9 @@ impl Notes {
         if self.own.query.refused.is_some() {
             return;
         } else if wanted.if_locked == IfLocked::Skip {
-            let name = self.name();
-            self.remark(Wanted::remark_on_query(name));
-            self.own.query.has_retaken |= self.own.replay.as_mut().is_some_and(|it| it.retake(wanted.target));
+            self.name();
+            self.own.query.taken += 1;
+            self.own.replay.iter_mut().for_each(|replay| replay.take(wanted.target));
         } else {
             if self.own.wanted.len() >= MOST_ROWS {
                 wanted.target = Target::Table(wanted.table);
@@ -340,6 +278,11 @@ impl Notes {
 
     pub fn heeds_changes(&self) -> bool {
         self.locks_changes() || self.locking.listing == Listing::All && !self.footprint.is_full()
+    }
+
+    /// Whether a write must show each row that it changes.
+    pub fn looks_at_rows(&self) -> bool {
+        self.heeds_changes() || self.traces()
     }
 
     fn locks_changes(&self) -> bool {
@@ -378,10 +321,6 @@ impl Notes {
 
     pub fn note_write(&mut self, table: Id) {
         include(&mut self.footprint.written, table);
-        // A loop may leave a new row alone, but may not store that it was busy.
-        if let (Some(replay), Some(_)) = (&mut self.own.replay, &self.own.new_turn) {
-            replay.has_strayed |= replay.has_passed_free_row;
-        }
         if self.locks_changes() {
             self.want(Wanted::on_table(table, Mode::RowExclusive, IfLocked::Wait));
         }
@@ -411,13 +350,18 @@ impl Notes {
 
     /// Some of this table's rows are updated or deleted. Returns whether each is to be [noted](Self::note_change).
     pub fn note_changes(&mut self, table: Id) -> bool {
-        if self.own.is_step && !self.footprint.probed.contains(&table) {
-            include(&mut self.footprint.stirred, table);
-        }
         if !self.heeds_changes() {
             self.footprint.omit_rows_of(table);
         }
         self.heeds_changes()
+    }
+
+    /// SQLite has changed some of its rows by itself.
+    pub fn note_changes_at_once(&mut self, table: &crate::plan::Writer) {
+        self.note_changes(table.locked_as);
+        if !self.traces() {
+            self.lose_trace(table.root);
+        }
     }
 
     pub fn note_change<'a>(&mut self, table: Id, key: impl Iterator<Item = Cell<'a>>, keeps_keys: bool) {

@@ -1,29 +1,32 @@
 //! What a step's first run did about the locks of others, and how its replays are held to that.
 //!
-//! A replay must give SKIP LOCKED the rows that its client was given, even if a new job has come to stand before them. But
-//! stored code may go another way in a replay, and must not then pass over a free row. So each query that looks at locks has
-//! a name. One that took rows keeps to them, and so does each query of a statement that changed nothing. One that found none
-//! still finds none, if only somebody else's change to a row can have brought that row in. Any other skips only the rows that
-//! are locked, or were the first time.
+//! A replay first gives SKIP LOCKED every free row, as a serial order would. If the client's answers then differ, as when a
+//! new job stands before its own, a second replay *keeps* to the rows of the first run. It may pass over a free row only if
+//!
+//! - its search has as many rows as it wants without it, so that only the choice among them is the first run's, or
+//! - another transaction has written that very row since, so that it counts as still locked.
+//!
+//! It then stands only if all that the transaction writes from the searched tables is [as it was](super::trace).
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{IfLocked, Mode, Target, Wanted};
 
-/// Stands for all the queries of a statement that has changed nothing.
-pub(super) const EVERY_QUERY: u32 = 0;
+/// Says that a search reads more than the rows that it may take.
+pub(super) const CONSULTS_TABLES: u32 = 0;
 /// Only tells a first run that has nothing to remark from one that the last release made, which knew no remarks.
 pub(super) const NO_QUERY: u32 = 1;
 /// Says that some names stand for busy locks, which format 12 has no other way to send.
 const SOME_ARE_BUSY: u32 = 2;
 
+pub(super) fn hash_of(parts: &impl serde::Serialize) -> u64 {
+    xxh3_64(&postcard::to_stdvec(parts).expect("plain data serializes"))
+}
+
 pub(super) fn name(parts: &impl serde::Serialize) -> u32 {
-    (xxh3_64(&postcard::to_stdvec(parts).expect("plain data serializes")) as u32).max(SOME_ARE_BUSY + 1)
+    (hash_of(parts) as u32).max(SOME_ARE_BUSY + 1)
 }
 
 /// Names a statement's queries by a hash of their text, and by how often that has run.
@@ -31,10 +34,6 @@ pub(super) fn name(parts: &impl serde::Serialize) -> u32 {
 pub(super) struct Names(BTreeMap<u64, u32>);
 
 impl Names {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     pub fn next(&mut self, text: u64) -> u32 {
         name(&(text, *self.0.entry(text).and_modify(|runs| *runs += 1).or_default()))
     }
@@ -79,15 +78,12 @@ impl Wanted {
 pub(super) struct Replay {
     /// The remarks of the first run, and the rows that it took, in order.
     first: Arc<[Target]>,
-    retaken: BTreeSet<Target>,
-    pub has_passed_free_row: bool,
-    /// A query has passed over a free row, and has found none of its own.
-    pub has_strayed: bool,
+    pub has_taken_new_row: bool,
 }
 
 impl Replay {
     pub fn new(first: Arc<[Target]>) -> Self {
-        Self { first, retaken: BTreeSet::new(), has_passed_free_row: false, has_strayed: false }
+        Self { first, has_taken_new_row: false }
     }
 
     pub fn has(&self, target: Target) -> bool {
@@ -111,28 +107,23 @@ impl Replay {
         !matches!(self.first.first(), Some(Target::Table(_)))
     }
 
-    fn rows_taken(&self) -> usize {
-        let before = |target| self.first.partition_point(|it| *it < target);
-        before(Target::Busy(0)) - before(Target::Row(0))
+    pub fn take(&mut self, target: Target) {
+        self.has_taken_new_row |= !self.has(target);
+    }
+}
+
+impl crate::Statement {
+    fn has_remarked(&self, is_it: impl Fn(&Target) -> bool) -> bool {
+        self.rows_taken().is_some_and(|all| all.iter().any(is_it))
     }
 
-    pub fn keeps_to_its_rows(&self, query: u32) -> bool {
-        self.came_to(EVERY_QUERY) || self.came_to(query)
+    /// Whether its transaction had looked for free rows by the end of its first run.
+    pub fn has_searched(&self) -> bool {
+        self.has_remarked(|it| *it != Target::Table(NO_QUERY))
     }
 
-    /// Returns whether the first run took it too.
-    pub fn retake(&mut self, target: Target) -> bool {
-        let is_own = self.has(target);
-        self.retaken.extend(is_own.then_some(target));
-        is_own
-    }
-
-    /// Whether what the statement has done may stand, given the free rows that it has passed over.
-    pub fn stands(&self, has_changed: bool) -> bool {
-        match self.came_to(EVERY_QUERY) {
-            _ if !self.has_passed_free_row => true,
-            true => !has_changed,
-            false => has_changed && !self.has_strayed && self.retaken.len() == self.rows_taken(),
-        }
+    /// Whether its first run looked for free rows by what other rows hold.
+    pub fn has_consulted_tables(&self) -> bool {
+        self.has_remarked(|it| *it == Target::Table(CONSULTS_TABLES))
     }
 }

@@ -125,6 +125,21 @@ impl<'a> Changer<'a> {
         locks.heeds_changes()
     }
 
+    /// Returns whether any more rows are to be traced.
+    pub(super) fn trace(&self, table: &Writer, old: Option<&[Value]>, new: Option<&[Value]>) -> bool {
+        let locks = &mut self.runner.connection.context().locks;
+        let Some(row) = new.or(old).filter(|_| locks.traces()) else {
+            locks.lose_trace(table.root);
+            return false;
+        };
+        let is_located = old.is_some() || table.locator[0] < table.width;
+        let key = table.locator.iter().map(|&at| table.types[at].to_cell(&row[at]));
+        let key = is_located.then(|| locks.target(table.locked_as, key)).flatten();
+        let new = new.map(|row| &row[..table.width]);
+        locks.trace_row(crate::locks::Written { table: table.root, key, types: &table.types, old, new });
+        true
+    }
+
     pub fn writer(&self, table: Id) -> Result<Arc<Writer>> {
         let path = self.runner.connection.context().path.clone();
         self.schema.writer(table, &path)
@@ -266,6 +281,7 @@ impl<'a> Changer<'a> {
         new: Option<Row>,
         assigned: &[usize],
     ) -> Result<()> {
+        self.trace(table, old.as_deref(), new.as_deref());
         old.iter().chain(&new).for_each(|row| self.touch(table, row));
         self.publish(table, old.as_deref(), new.as_deref())?;
         if table.triggered.is_none() {

@@ -99,18 +99,18 @@ impl Changer<'_> {
                 count = connection.sqlite().changes();
                 if count > 0 {
                     connection.file.note_deletion();
-                    connection.context().locks.note_changes(write.table.locked_as);
+                    connection.context().locks.note_changes_at_once(&write.table);
                 }
             }
             Step::Write(write)
                 if let (Some(plan), WriteKind::Update(_, _, assignment), None) =
                     (&write.in_place, &write.kind, &later)
                     && self.statement.is_some_and(|statement| !statement.follows_unchecked_write)
-                    && !connection.context().locks.heeds_changes() =>
+                    && !connection.context().locks.looks_at_rows() =>
             {
                 count = self.update_in_place(write, plan, assignment, output)?;
                 if count > 0 {
-                    connection.context().locks.note_changes(write.table.locked_as);
+                    connection.context().locks.note_changes_at_once(&write.table);
                 }
             }
             Step::Write(write) => {
@@ -224,8 +224,8 @@ impl Changer<'_> {
 
     /// Notes the locks of a DELETE that SQLite is to do by itself. False if finding its rows twice could give other rows.
     fn lock_ahead(&self, write: &Write) -> Result<bool> {
-        let heeds_changes = self.runner.connection.context().locks.heeds_changes();
-        let (true, WriteKind::Delete(rows, types)) = (heeds_changes, &write.kind) else { return Ok(true) };
+        let looks_at_rows = self.runner.connection.context().locks.looks_at_rows();
+        let (true, WriteKind::Delete(rows, types)) = (looks_at_rows, &write.kind) else { return Ok(true) };
         if [names::CALL_VOLATILE, names::BUILTIN_VOLATILE, names::SKIPS, names::STORED]
             .iter()
             .any(|name| rows.text.contains(name))
@@ -233,7 +233,7 @@ impl Changer<'_> {
             return Ok(false);
         }
         self.runner.each(rows, Inputs::default(), types, |row| {
-            Ok(if self.lock_row(&write.table, row, None) {
+            Ok(if self.lock_row(&write.table, row, None) | self.trace(&write.table, Some(row), None) {
                 ControlFlow::Continue(())
             } else {
                 ControlFlow::Break(())

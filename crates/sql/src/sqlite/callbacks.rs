@@ -217,7 +217,10 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
     }));
     scalar!(names::SPARE_PAGES, volatile, |_call, context| Ok(context.spare_pages));
     scalar!(names::SKIPS, volatile, |call, context| {
-        Ok(row_lock(call, &context.locks)?.is_some_and(|wanted| context.locks.skips(&wanted)))
+        Ok(row_lock(call, &context.locks)?.is_some_and(|wanted| {
+            let key = || (3..call.len()).filter_map(|at| call.get(at).ok()).collect();
+            context.locks.skips(&wanted, Some(&|| locks::RowName { table: wanted.table, key: key() }))
+        }))
     });
     for (name, flags) in [(names::CALL, steady), (names::CALL_VOLATILE, volatile)] {
         let functions = Resolved::new(Callee::from_symbol);

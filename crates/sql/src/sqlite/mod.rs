@@ -264,7 +264,7 @@ fn read_any(ty: Type, cell: ValueRef) -> Result<Value> {
 }
 
 #[inline]
-fn cell(cell: ValueRef) -> Result<Cell> {
+pub fn cell(cell: ValueRef) -> Result<Cell> {
     Ok(match cell {
         ValueRef::Null => Cell::Null,
         ValueRef::Integer(number) => Cell::Integer(number),

@@ -119,7 +119,6 @@ pub fn run(
     context.running().overlap.end();
     (context.shelf, context.writes) = outer;
     let done = done.map_err(|error| context.error.take().unwrap_or(error));
-    done.iter().for_each(|&count| context.locks.note_count(count));
     context.locks.end_query(outer_query).and(done).map_err(|error| context.censor(error))
 }
 

@@ -59,6 +59,10 @@ impl Steps {
         self.all.iter().any(|step| step.statement.may_write())
     }
 
+    pub fn has_consulted_tables(&self) -> bool {
+        self.all.iter().any(|step| step.statement.has_consulted_tables())
+    }
+
     pub fn may_hold_locks(&self) -> bool {
         self.has_locked || self.may_write()
     }
