@@ -43,7 +43,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [An answer waits for two things, and shards keep no lists of waiters](tickets.md) | current |
 | committing | [A lock that outlives its version runs again](waves-of-aborts.md) | current |
 | committing | [What a replay lets SKIP LOCKED skip](what-a-replay-may-skip.md) | current |
-| committing | [Two stored objects hold each batch before its commits are acknowledged](a-copy-of-each-batch.md) | proposed |
+| committing | [Each batch is stored twice before its commits are acknowledged](a-copy-of-each-batch.md) | proposed |
 | committing | [Deciding a chain of payments at once](chains-of-verdicts.md) | replaced |
 | committing | [A verdict that its coordinator has in hand is not forced](forcing-storms.md) | replaced |
 | committing | [Transactions that fight over a row take turns, and the owner remembers the fight](turns.md) | replaced |

@@ -30,7 +30,7 @@ and their logs do not say what was where.
 
 We checked the first row in the simulator. Two runs of one seed updated `shop` and `mill`, and were killed: of their eight objects, only the last batch differed. We also tried the cheapest cure, by having a read put an empty batch
 after the commit. Damage to the commit's batch then spared the other database, but damage to the empty one stopped it, since nothing says that it was empty. So that only moves the bug. A batch that promised that the next is empty would need
-a new format. [A second copy of each batch](a-copy-of-each-batch.md) cures both rows, and is out until every story passes with it.
+a new format. A second copy of each batch would cure both rows.
 
 **Tests.** `a_damaged_batch_stops_only_the_databases_that_the_next_says_were_in_it` and `a_lost_or_damaged_segment_stops_only_the_databases_that_need_it`. Each harms every such object in turn, and restores it later.
 Also `a_lost_batch_is_named_if_the_next_had_seen_it_stored` and `either_copy_of_a_truncation_point_is_enough`.

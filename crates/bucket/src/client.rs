@@ -253,7 +253,7 @@ impl Bucket {
 
     /// How much writers may have on its way, while the oldest write to their log is `log_lag` old.
     pub fn allowance(&self, log_lag: Duration) -> Allowance {
-        self.scheduler.state().allowance(log_lag)
+        self.scheduler.state().allowance(log_lag, self.host.now())
     }
 
     /// How long our takeovers are queueing for their turn at the bucket.

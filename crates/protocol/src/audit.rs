@@ -37,6 +37,7 @@ struct Trace {
     has_segments: bool,
     /// The most that a batch says of those before it.
     stored: Stored,
+    copies_begin: Option<Position>,
 }
 
 /// What the bucket says about the owners of one shard.
@@ -134,8 +135,8 @@ impl Audit {
         let trace = self.traces.entry(owner).or_default();
         match kind {
             "log" => {
-                let parcel = Parcel::decode(owner, Position(number), body)?;
-                trace.positions.insert(Position(number), parcel.is_none());
+                let parcel = Parcel::decode(key, body)?;
+                *trace.positions.entry(Position(number)).or_insert(true) &= parcel.is_none();
                 if let Some(parcel @ Parcel { batch, .. }) = &parcel {
                     parcel.carried()?;
                     trace.stored = trace.stored.max(batch.stored);
@@ -160,7 +161,10 @@ impl Audit {
                 }
             }
             "roll" => drop(rolls::decode(key, body)?),
-            "milestone" => envelope::unwrap(key, body)?,
+            "milestone" => {
+                envelope::unwrap::<()>(key, body)?;
+                trace.copies_begin = trace.copies_begin.or(keys::is_copy(key).then_some(Position(number)));
+            }
             _ => return Ok(false),
         }
         Ok(true)
@@ -241,7 +245,10 @@ impl Audit {
         let first = trace.newest_point.as_ref().filter(|_| !is_final).map(|point| point.position);
         let expected = first.into_iter().chain(found.map(|it| Position(it.0.saturating_add(1))));
         for next in expected.filter(|&next| trace.stored.contains(next)) {
-            need(keys::position(owner, next), "a later batch says that it was stored");
+            let has_copy = trace.copies_begin.is_some_and(|first| first <= next);
+            for key in keys::position_and_copy(owner, next).into_iter().take(1 + usize::from(has_copy)) {
+                need(key, "a later batch says that it was stored");
+            }
         }
         if let Some(point) = &trace.newest_point {
             need(keys::truncation_point(owner, point.number), "it has a copy");
@@ -251,11 +258,9 @@ impl Audit {
                 .for_each(|name| need(keys::segment(owner, name.id), "a truncation point names it"));
             let rolls = point.rolls.iter().flat_map(|&number| keys::roll(owner, number));
             rolls.for_each(|key| need(key, "a truncation point names it"));
-            if point.sealed_index.is_some() {
-                need(
-                    keys::position(owner, point.position),
-                    "a truncation point says that it is the log's seal",
-                );
+            let [seal, copy] = keys::position_and_copy(owner, point.position);
+            if point.sealed_index.is_some() && !self.keys.contains(&copy) {
+                need(seal, "a truncation point says that it is the log's seal");
             }
         } else if !self.keys.contains(&keys::position(owner, Position(0)))
             && (trace.has_segments || trace.positions.values().any(|&is_seal| is_seal))

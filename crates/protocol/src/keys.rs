@@ -18,10 +18,11 @@
 //! <hash>/history/<hash>/db/<shard>/image/...   snapshots, newest first (written by the page store)
 //! <hash>/pages/<hash>/db/<shard>/...    the pages of snapshots (the page store again)
 //! <hash>/pack/<group>/...               both of those, of several snapshots together, while they are young
-//! <hash>/log/<incarnation>/<position>   batches and seals
+//! <hash>/log/<incarnation>/<position>   batches and seals; from format 13 each has a copy, .copy
 //! <hash>/truncation/<incarnation>/<number>   truncation points; from format 13 each has a copy, .copy
 //! <hash>/roll/<incarnation>/<number>    what several points have in common; each is stored twice
 //! <hash>/milestone/<incarnation>/<position>   roughly where a log begins, should its point be lost
+//! <hash>/milestone/<incarnation>/<position>.copy   the first position whose batch has a copy
 //! <hash>/segment/<incarnation>/<id>     compacted stretches of log
 //! <hash>/decision/<incarnation>/<term>/<position>   decisions and seals
 //! <hash>/decision/<incarnation>/<term>/final   a copy of a sealed term's last decision
@@ -88,8 +89,8 @@ pub(crate) fn parse(key: &str) -> Option<(&str, IncarnationId, u64)> {
     let [_, kind, owner, name] = key.split('/').collect::<Vec<_>>()[..] else { return None };
     let owner = IncarnationId::parse(owner)?;
     let number = match kind {
-        "log" | "milestone" | "roll" => number_in(&folder(kind, owner, 0), key),
-        "truncation" => number_in(&folder(kind, owner, 0), key.strip_suffix(COPY).unwrap_or(key)),
+        "roll" => number_in(&folder(kind, owner, 0), key),
+        "log" | "milestone" | "truncation" => number_in(&folder(kind, owner, 0), original(key)),
         _ => u64::from_str_radix(name, 16).ok().filter(|&id| segment(owner, id) == key),
     };
     Some((kind, owner, number?))
@@ -182,6 +183,20 @@ pub(crate) fn position(writer: IncarnationId, position: Position) -> String {
     numbered(log(writer), position.0)
 }
 
+/// The copy is listed right after the position itself.
+pub(crate) fn position_and_copy(writer: IncarnationId, of: Position) -> [String; 2] {
+    [position(writer, of), position(writer, of) + COPY]
+}
+
+pub(crate) fn is_copy(key: &str) -> bool {
+    key.ends_with(COPY)
+}
+
+/// The key of the object that this is a copy of, or else `key` itself.
+pub fn original(key: &str) -> &str {
+    key.strip_suffix(COPY).unwrap_or(key)
+}
+
 pub(crate) fn truncation_points(writer: IncarnationId) -> String {
     folder("truncation", writer, 0)
 }
@@ -201,6 +216,11 @@ pub(crate) fn milestones(writer: IncarnationId) -> String {
 
 pub(crate) fn milestone(writer: IncarnationId, position: Position) -> String {
     numbered(milestones(writer), position.0)
+}
+
+/// Says that no batch from this position on has counted without its copy.
+pub(crate) fn copies_begin(writer: IncarnationId, position: Position) -> String {
+    milestone(writer, position) + COPY
 }
 
 fn segments(writer: IncarnationId, variant: u64) -> String {

@@ -117,11 +117,11 @@ impl Snares {
         let mut snares = self.0.lock();
         snares.retain(|armed| armed.strong_count() > 0);
         let is_for = |armed: &Arc<Armed>| {
+            let originals = || event.keys.iter().map(|key| protocol::keys::original(key));
             armed.point.matches(side, event)
-                && armed
-                    .only
-                    .as_ref()
-                    .is_none_or(|keys| keys.get_or_init(|| event.keys.to_vec()) == event.keys)
+                && armed.only.as_ref().is_none_or(|keys| {
+                    originals().eq(keys.get_or_init(|| originals().map(String::from).collect()))
+                })
         };
         snares.iter().filter_map(Weak::upgrade).filter(is_for).collect()
     }
@@ -145,7 +145,7 @@ impl Traps {
         self.stalls.set(point, false)
     }
 
-    /// As [`Traps::stall`], but only for the first key to reach `point`.
+    /// As [`Traps::stall`], but only for the first key to reach `point`, and for that of its copy.
     pub fn stall_one_key(&self, point: Point) -> Trap {
         self.stalls.set(point, true)
     }

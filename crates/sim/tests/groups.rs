@@ -203,7 +203,9 @@ fn a_group_whose_log_is_damaged_is_listed_takes_new_names_and_loses_nothing() {
     on_one_node(3600 * SECOND, async |cluster| {
         cluster.sleep(10 * SECOND).await;
         assert_eq!(ask(cluster, WITHDRAW).await, "");
-        let (whole, batch) = (cluster.bucket.content(), cluster.bucket.keys("/log/").pop().unwrap());
+        let (whole, copy) = (cluster.bucket.content(), cluster.bucket.keys("/log/").pop().unwrap());
+        let batch = protocol::keys::original(&copy).to_owned();
+        cluster.bucket.plant(&copy);
         cluster.bucket.plant(&batch);
         restart(cluster).await;
         assert_eq!(listed(cluster).await, "3");

@@ -26,6 +26,24 @@ async fn restart_without(cluster: &Cluster, key: &str) {
     restart(cluster).await;
 }
 
+/// The keys of positions that contain `part`, without their copies.
+fn batches(cluster: &Cluster, part: &str) -> Vec<String> {
+    cluster.bucket.keys(part).into_iter().filter(|key| !key.ends_with(".copy")).collect()
+}
+
+fn lose_with_its_copy(cluster: &Cluster, key: &str) {
+    cluster.bucket.keys(key).iter().for_each(|key| _ = cluster.bucket.lose(key));
+}
+
+fn damage_with_its_copy(cluster: &Cluster, key: &str) {
+    cluster.bucket.keys(key).iter().for_each(|key| cluster.bucket.plant(key));
+}
+
+async fn restart_without_batch(cluster: &Cluster, key: &str) {
+    assert!(cluster.bucket.lose(&format!("{key}.copy")));
+    restart_without(cluster, key).await;
+}
+
 /// The refusal must last, so no node may have covered up the loss.
 async fn expect_refusal(cluster: &Cluster, naming: &str) {
     for _ in 0..2 {
@@ -162,8 +180,8 @@ fn a_lost_batch_that_was_empty_undoes_nothing_and_stops_nobody() {
             ask(cluster, BALANCE).await;
         }
         withdraw(cluster).await;
-        let empty = &cluster.bucket.keys("/log/")[2];
-        restart_without(cluster, empty).await;
+        let empty = &batches(cluster, "/log/")[2];
+        restart_without_batch(cluster, empty).await;
         drop(compaction);
         for _ in 0..2 {
             assert_eq!([balance(cluster, "shop").await, balance(cluster, "mill").await], ["70", "0"]);
@@ -178,9 +196,9 @@ fn a_lost_batch_is_named_if_the_next_had_seen_it_stored() {
     without_snapshots(async |cluster| {
         cluster.sleep(10 * SECOND).await;
         withdraw(cluster).await;
-        let batch = cluster.bucket.keys("/log/").pop().unwrap();
+        let batch = batches(cluster, "/log/").pop().unwrap();
         assert_eq!(ask(cluster, "SELECT cents FROM mill.balance").await, "100");
-        restart_without(cluster, &batch).await;
+        restart_without_batch(cluster, &batch).await;
         expect_refusal(cluster, &batch).await;
         assert_eq!(balance(cluster, "mill").await, "100");
     });
@@ -256,11 +274,10 @@ fn beside(key: &str, ahead: i64) -> String {
 fn a_lost_prepare_is_named_by_its_decision() {
     on_the_first_of(2, 3600 * SECOND, async |cluster| {
         let ([payer, payee], [_, log], compaction) = pay_across_nodes(cluster).await;
-        let prepare =
-            cluster.bucket.keys(&log).into_iter().max_by_key(|key| cluster.bucket.stored_bytes(key));
+        let prepare = batches(cluster, &log).into_iter().max_by_key(|key| cluster.bucket.stored_bytes(key));
         let prepare = prepare.unwrap();
         cluster.kill(1);
-        restart_without(cluster, &prepare).await;
+        restart_without_batch(cluster, &prepare).await;
         drop(compaction);
         assert_eq!(balance(cluster, &payer).await, "70");
         assert!(balance(cluster, &payee).await.contains(&prepare));
@@ -319,15 +336,63 @@ fn a_lost_last_decision_is_named_if_the_recovery_of_another_log_has_heard_of_it(
     });
 }
 
-/// The bucket is then just as if the writer had died before that position arrived.
+/// Nothing that is written later says that it was stored, or whose commits it held.
 #[test]
-#[should_panic(expected = "the last batch went unmissed")]
-fn known_bug_a_lost_last_batch_undoes_its_commits() {
+fn either_copy_of_a_logs_last_batch_is_enough() {
+    for (back, is_lost) in [(0, true), (0, false), (1, true), (1, false)] {
+        without_snapshots(async |cluster| {
+            cluster.sleep(10 * SECOND).await;
+            withdraw(cluster).await;
+            let key = cluster.bucket.keys("/log/").into_iter().nth_back(back).unwrap();
+            if is_lost {
+                _ = cluster.bucket.lose(&key)
+            } else {
+                cluster.bucket.plant(&key)
+            }
+            restart(cluster).await;
+            assert_eq!(
+                [balance(cluster, "shop").await, balance(cluster, "mill").await],
+                ["70", "100"],
+                "{key}"
+            );
+        });
+    }
+}
+
+/// Only one object of the write arrives, and that is then lost or damaged.
+#[test]
+fn no_write_is_acknowledged_while_one_object_alone_holds_it() {
+    for is_lost in [true, false] {
+        without_snapshots(async |cluster| {
+            cluster.sleep(10 * SECOND).await;
+            assert_eq!(ask(cluster, BALANCE).await, "100");
+            let next = beside(&batches(cluster, "/log/").pop().unwrap(), 1);
+            let others = (1..17).map(|ahead| beside(&next, ahead)).chain([".copy".into()]);
+            let never = others.map(|it| cluster.traps.stall(Point::before(Verb::Create, it))).collect();
+            let heard = cluster.world.timeout(SECOND / 2, withdraw(cluster)).await;
+            crash(cluster, never).await;
+            assert!(cluster.bucket.lose(&next));
+            if !is_lost {
+                cluster.bucket.plant(&next);
+            }
+            restart(cluster).await;
+            assert_eq!(balance(cluster, "shop").await, if heard.is_some() { "70" } else { "100" });
+            assert_eq!(balance(cluster, "mill").await, "100");
+        });
+    }
+}
+
+/// Its log does not say that it has copies, so the batch may have been acknowledged.
+#[test]
+fn a_damaged_last_batch_of_format_12_is_named() {
     without_snapshots(async |cluster| {
         cluster.sleep(10 * SECOND).await;
         withdraw(cluster).await;
-        restart_without(cluster, &cluster.bucket.keys("/log/").pop().unwrap()).await;
-        assert!(ask(cluster, BALANCE).await != "100", "the last batch went unmissed");
+        cluster.bucket.keys(".copy").iter().for_each(|key| _ = cluster.bucket.lose(key));
+        let batch = cluster.bucket.keys("/log/").pop().unwrap();
+        cluster.bucket.plant(&batch);
+        restart(cluster).await;
+        expect_refusal(cluster, &batch).await;
     });
 }
 
@@ -387,8 +452,8 @@ fn a_lost_last_prepare_halves_no_payment_whose_decision_is_late() {
             let sequencer = late.sprung().await;
             let (voter, whole) = (1 - sequencer, cluster.bucket.content());
             cluster.kill(voter);
-            let prepare = cluster.bucket.keys(&logs[voter]).pop().unwrap();
-            cluster.bucket.lose(&prepare);
+            let prepare = batches(cluster, &logs[voter]).pop().unwrap();
+            lose_with_its_copy(cluster, &prepare);
             drop(compaction);
             if pauses {
                 cluster.pause(sequencer);
@@ -433,13 +498,13 @@ fn a_lost_prepare_halves_no_payment_though_it_alone_named_its_term() {
     on_the_first_of(2, 3600 * SECOND, async |cluster| {
         let (names, logs, compaction) = spread_over_two_nodes(cluster).await;
         assert_eq!(balance(cluster, &names[1]).await, "100");
-        let last = cluster.bucket.keys(&logs[1]).pop().unwrap();
+        let last = batches(cluster, &logs[1]).pop().unwrap();
         let key = |ahead| beside(&last, ahead);
         let never = (2..18).map(|ahead| cluster.traps.stall(Point::before(Verb::Create, key(ahead))));
         let never = never.chain([compaction]).collect();
         select(pin!(pay(cluster, &names)), pin!(cluster.sleep(SECOND / 2))).await;
         crash(cluster, never).await;
-        restart_without(cluster, &key(1)).await;
+        restart_without_batch(cluster, &key(1)).await;
         is_named_or_whole(cluster, &names, &key(1)).await;
     });
 }
@@ -701,7 +766,7 @@ fn harm_one_of_three(harm: impl AsyncFn(&Cluster, &str), folder: &str) {
         crash(cluster, compaction.into_iter().collect()).await;
         let whole = cluster.bucket.content();
         let mut named = 0;
-        for key in cluster.bucket.keys(folder) {
+        for key in batches(cluster, folder) {
             cluster.bucket.restore(&whole);
             harm(cluster, &key).await;
             let (mut refused, all) = (Vec::new(), [("shop", "65"), ("mill", "130"), ("other", "102")]);
@@ -732,7 +797,7 @@ fn harm_one_of_three(harm: impl AsyncFn(&Cluster, &str), folder: &str) {
 
 #[test]
 fn a_damaged_batch_stops_only_the_databases_that_the_next_says_were_in_it() {
-    harm_one_of_three(async |cluster, key| cluster.bucket.plant(key), "/log/");
+    harm_one_of_three(async |cluster, key| damage_with_its_copy(cluster, key), "/log/");
 }
 
 #[test]
@@ -768,9 +833,9 @@ fn a_damaged_batch_of_prepares_halves_no_payment_once_it_is_restored() {
                 cluster.kill(0);
                 drop(traps);
             }
-            let (whole, keys) = (cluster.bucket.content(), cluster.bucket.keys(&logs[0]));
+            let (whole, keys) = (cluster.bucket.content(), batches(cluster, &logs[0]));
             let batch = &keys[keys.len() - 1 - back];
-            cluster.bucket.plant(batch);
+            damage_with_its_copy(cluster, batch);
             cluster.join(0).await;
             is_named_or_whole(cluster, &names, batch).await;
             let payee = balance(cluster, &names[1]).await;
@@ -784,20 +849,6 @@ fn a_damaged_batch_of_prepares_halves_no_payment_once_it_is_restored() {
             assert_eq!(balance(cluster, &names[1]).await, payee);
         });
     }
-}
-
-/// It is the log's last, so only that batch said whose commits it held.
-#[test]
-#[should_panic(expected = "a bystander is refused")]
-fn known_bug_a_damaged_batch_stops_every_database_of_a_dead_node() {
-    without_snapshots(async |cluster| {
-        cluster.sleep(10 * SECOND).await;
-        withdraw(cluster).await;
-        let batch = cluster.bucket.keys("/log/").pop().unwrap();
-        cluster.bucket.plant(&batch);
-        restart(cluster).await;
-        assert!(!balance(cluster, "mill").await.contains(&batch), "a bystander is refused");
-    });
 }
 
 #[test]

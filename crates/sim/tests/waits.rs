@@ -35,7 +35,7 @@ fn one_very_slow_put_does_not_stop_a_log() {
 #[test]
 fn a_quiet_cluster_pays_for_few_requests() {
     let figures = forecast("--rate 200 --seconds 100", 250, 250);
-    assert!(figures.dollars_an_hour() * 730.0 <= 1250.0, "{figures}");
+    assert!(figures.dollars_an_hour() * 730.0 <= 1960.0, "{figures}");
 }
 
 /// The link has room for the load twice over, and not for all that could be carried.

@@ -173,7 +173,9 @@ impl Admission {
         let bytes = &windows.bytes[direction];
         // A log's bytes do not wait here, because its writers have already waited for the same window.
         let needs_bytes = kind.is_transfer && !class.is_urgent();
-        if self.held.get(lane).copied().unwrap_or(0) < if needs_bytes { 1 } else { class.reserve() } {
+        // A log sends two objects for each position.
+        let reserve = class.reserve() * if class == Class::Commit { 2 } else { 1 };
+        if self.held.get(lane).copied().unwrap_or(0) < if needs_bytes { 1 } else { reserve } {
             None
         } else if needs_bytes && bytes.is_full() && bytes.used >= self.share_among_small_reads(lane) {
             Some([Limit::DownloadBytes, Limit::UploadBytes][direction])

@@ -297,13 +297,15 @@ impl State {
     }
 
     /// `log_lag` is the age of the log's oldest write. If that is long, the window has yet to hear that it is too wide.
-    pub fn allowance(&self, log_lag: Duration) -> Allowance {
+    pub fn allowance(&self, log_lag: Duration, now: Instant) -> Allowance {
         let window = &self.admission.windows[Path::Usual as usize].bytes[Direction::Write as usize];
         let is_lagging = log_lag > (2 * self.timing.allowed_for(0)).min(LONGEST_WAIT);
         let upload_bytes = if is_lagging { window.least() } else { window.size() };
         let time_to_transfer = (SLOWEST / 5).checked_sub(self.timing.latency());
         let prompt_bytes = time_to_transfer.map_or(0, |it| self.timing.uploaded_in(it));
-        let batch_bytes = if log_lag > self.timing.allowed_for(0) { SMALL_BYTES } else { usize::MAX };
+        // If the link has been cut to a trickle, all that is written before we notice must cross it twice.
+        let is_late = log_lag + log_lag.min(self.silence(now)) > self.timing.allowed_for(0);
+        let batch_bytes = if is_late { SMALL_BYTES } else { usize::MAX };
         let crowded_rate = window.is_crowded().then(|| self.timing.uploaded_in(Duration::from_secs(1)));
         Allowance { upload_bytes, batch_bytes, prompt_bytes, crowded_rate }
     }

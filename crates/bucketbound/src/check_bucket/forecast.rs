@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use super::timing::{Trace, WINDOW, quantile};
 
-/// In a window, beside one for each node's log.
+/// In a window, beside two for each node's log.
 const DECISION_WRITES: u16 = 3;
 /// No later write is taken to carry an entry.
 const CARRIERS: usize = 50;
@@ -34,7 +34,7 @@ impl Forecast {
             Some(voted + wait(creates, due + voted, 2)?)
         };
         let p99 = quantile(&mut Vec::from_iter((0..creates.len()).filter_map(payment)), 0.99)?;
-        let writes = (f64::from(nodes) + f64::from(DECISION_WRITES)) * 3600.0 / WINDOW.as_secs_f64();
+        let writes = (2.0 * f64::from(nodes) + f64::from(DECISION_WRITES)) * 3600.0 / WINDOW.as_secs_f64();
         Some(Self {
             payment_p99_ms: p99.as_millis(),
             nodes,

@@ -96,6 +96,14 @@ impl Court {
         self.state.lock().verdict.contains(&Action::Avoid(node))
     }
 
+    /// Whether it is a suspect for hardly running. It still answers, but each step of a payment takes one of its turns.
+    pub fn finds_starved(&self, node: IncarnationId) -> bool {
+        let state = self.state.lock();
+        let is_starved = |it: &Report| it.subject == node && it.symptom == Symptom::Starved;
+        state.verdict.contains(&Action::Suspect(node))
+            && state.reports.get(&node).is_some_and(|own| own.iter().any(is_starved))
+    }
+
     pub fn gives_up_on(&self, node: IncarnationId) -> bool {
         self.state.lock().verdict.contains(&Action::GiveUpOn(node))
     }

@@ -202,7 +202,9 @@ impl Backpressure {
             Route::Staged => 0,
         };
         let in_batch = match (route, self.batch.load(Relaxed)) {
-            (Route::Log, most @ ..usize::MAX) => most.saturating_sub(self.log.unsent_bytes()),
+            (Route::Log, most @ ..usize::MAX) => {
+                (most / self.log.uploads_of_a_batch()).saturating_sub(self.log.unsent_bytes())
+            }
             _ => usize::MAX,
         };
         move |bytes| {

@@ -248,7 +248,7 @@ impl Coordinator {
             let step = (usual / 12).min(host::TICK / 2);
             self.host.sleep(4 * step).await;
             for _ in 4..deadline.div_duration_f64(step).round() as u32 {
-                if voters.iter().any(|&node| self.peers.is_past_waiting_for(node)) {
+                if voters.iter().any(|&node| self.sequencing.is_past_waiting_for(node)) {
                     return Cause::Unreachable;
                 }
                 self.host.sleep(step).await;

@@ -307,6 +307,11 @@ impl Sequencing {
             }
         }
     }
+
+    /// Whether to abort the payments that wait for this node, for the sake of those that are built on them.
+    pub fn is_past_waiting_for(&self, node: IncarnationId) -> bool {
+        self.peers.is_past_waiting_for(node) || self.court.finds_starved(node)
+    }
 }
 
 /// Our peers, as resolving a transaction in doubt sees them.
@@ -322,7 +327,7 @@ impl Sequencers for PeerSequencers {
         // We ping only those that we observe or call, and a coordinator that has our vote may be neither.
         // But its observers find it silent between any two answers, if its links are slower than the rest.
         let Sequencing { peers, court, .. } = &*self.0;
-        peers.is_past_waiting_for(node)
+        self.0.is_past_waiting_for(node)
             || court.gives_up_on(node) && peers.patience(node) <= peers.usual_patience()
     }
 

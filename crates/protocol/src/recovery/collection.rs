@@ -92,11 +92,12 @@ impl LogRecovery {
             segment::blank_all_but(bucket, writer, name, &needed).await;
         }
         let batches = point.unread.iter().filter_map(|(object, _)| match object {
-            Unread::Batch(position) => Some(keys::position(writer, *position)),
+            Unread::Batch(position) => Some(keys::position_and_copy(writer, *position)),
             Unread::Segment(_) => None,
         });
-        let needed =
-            BTreeSet::from_iter(point.segments.iter().map(|it| keys::segment(writer, it.id)).chain(batches));
+        let needed = BTreeSet::from_iter(
+            point.segments.iter().map(|it| keys::segment(writer, it.id)).chain(batches.flatten()),
+        );
         garbage.retain(|key| !needed.contains(key));
         self.forget(writer);
         bucket.delete(garbage).await.is_empty()

@@ -8,14 +8,11 @@ use std::sync::Arc;
 
 use bucket::Bucket;
 
+use super::occupy::Listing;
 use crate::{
-    keys,
     names::{IncarnationId, Position},
     stored::Terms,
-    wal::{
-        entry::{Batch, Parcel, seal_body},
-        truncation,
-    },
+    wal::{entry::Batch, truncation},
 };
 
 /// How far `writer`, which may be alive, has said that terms are stored.
@@ -37,11 +34,9 @@ pub(super) async fn heard_by(bucket: &Bucket, writer: IncarnationId) -> Terms {
 }
 
 async fn last_batch(bucket: &Bucket, writer: IncarnationId, from: Position) -> Option<Arc<Batch>> {
-    let (folder, seal_size) = (keys::log(writer), seal_body().len() as u64);
-    let mut listed = bucket.list(&folder, keys::before(&folder, from.0).as_deref()).await.into_iter();
-    let last = listed.rfind(|it| it.size != seal_size && keys::number_in(&folder, &it.key).is_some())?;
-    let position = Position(keys::number_in(&folder, &last.key)?);
-    Some(Parcel::decode(writer, position, &bucket.get_sized(&last.key, last.size).await?).ok()??.batch)
+    let listing = Listing::read(bucket, writer, from.0).await;
+    let last = listing.batches().next_back()?;
+    Some(listing.peek(last).await?.batch)
 }
 
 /// The most that any of these says of each term.

@@ -34,6 +34,7 @@
 mod collection;
 mod log_recovery;
 mod losses;
+mod occupy;
 mod preview;
 mod seal;
 mod sealed_log;

@@ -12,17 +12,17 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bucket::{Bucket, Created, envelope::Corrupt};
+use bucket::{Bucket, envelope::Corrupt};
 use futures::{StreamExt, future::join_all, stream};
-use host::Map;
 
+use super::occupy::Listing;
 use crate::{
     keys,
     names::{IncarnationId, Position},
     stored::{Damage, Stored},
     wal::{
         MOST_FLIGHTS, WINDOW,
-        entry::{Batch, Contents, Parcel, seal_body},
+        entry::{Batch, Contents, seal_body},
         truncation::MILESTONE_EVERY,
     },
 };
@@ -44,9 +44,9 @@ pub(super) struct Tail {
 /// is valid only if `start` stayed the newest truncation point throughout. Below a newer one, we may have
 /// sealed a position that the writer had deleted, or report it missing.
 pub(super) async fn seal(bucket: &Bucket, writer: IncarnationId, start: Position) -> Result<Tail, Damage> {
-    let sizes = sizes_in(bucket, &keys::log(writer), start.0).await;
-    let first_free = (start.0..).find(|position| !sizes.contains_key(position)).expect("a listing is finite");
-    let last_batch = last_batch(&sizes);
+    let listing = Listing::read(bucket, writer, start.0).await;
+    let first_free = (start.0..).find(|&position| listing.is_free(position)).expect("a listing is finite");
+    let last_batch = listing.batches().next_back().map(|last| last.0);
     if first_free == 0 && was_truncated(bucket, writer).await {
         return Err(Damage::Missing(keys::truncation_points(writer)));
     }
@@ -58,7 +58,7 @@ pub(super) async fn seal(bucket: &Bucket, writer: IncarnationId, start: Position
     let mut reach = start.0..likely_end + WINDOW;
     loop {
         let mut occupants = stream::iter(reach.clone())
-            .map(|position| occupy(bucket, writer, Position(position), sizes.get(&position).copied()))
+            .map(|position| listing.occupy(Position(position)))
             .buffered(READS_AT_ONCE)
             .zip(stream::iter(reach.clone()));
         while let Some((occupant, position)) = occupants.next().await {
@@ -102,10 +102,9 @@ pub(super) async fn seal(bucket: &Bucket, writer: IncarnationId, start: Position
 
 /// Reads the batches that [`seal`] would. A position only ever has one batch, and keeps it until a later truncation point.
 pub(super) async fn read_tail(bucket: &Bucket, writer: IncarnationId, start: Position) {
-    let sizes = BTreeMap::from_iter(sizes_in(bucket, &keys::log(writer), start.0).await);
-    let batches = Vec::from_iter(sizes.into_iter().filter(|(_, size)| *size != seal_body().len() as u64));
-    let read = async |(at, size)| drop(bucket.get_sized(&keys::position(writer, Position(at)), size).await);
-    stream::iter(batches).for_each_concurrent(READS_AT_ONCE, read).await;
+    let listing = Listing::read(bucket, writer, start.0).await;
+    let read = async |position| drop(listing.peek(position).await);
+    stream::iter(Vec::from_iter(listing.batches())).for_each_concurrent(READS_AT_ONCE, read).await;
 }
 
 /// Fails unless later batches say that a damaged position held a batch, and whose entries were in it. So a damaged seal,
@@ -130,31 +129,27 @@ fn contents_of(position: Position, batches: &[Arc<Batch>]) -> Option<&Contents> 
 /// Stops the writer of a log that cannot be read, so no object is believed. Its next position is within one step of its
 /// newest milestone, or follows its last batch. We seal all of those, and enough beyond them though that batch is lost.
 pub(super) async fn fence(bucket: &Bucket, writer: IncarnationId) {
-    let milestone = async || sizes_in(bucket, &keys::milestones(writer), 0).await.into_keys().max();
+    let folder = keys::milestones(writer);
+    let milestone = async || {
+        bucket.list(&folder, None).await.iter().filter_map(|it| keys::number_in(&folder, &it.key)).max()
+    };
     loop {
         let from = milestone().await;
-        let sizes = sizes_in(bucket, &keys::log(writer), from.unwrap_or(0)).await;
-        let end = last_batch(&sizes).unwrap_or(0).max(from.unwrap_or(0).saturating_add(MILESTONE_EVERY));
+        let listing = Listing::read(bucket, writer, from.unwrap_or(0)).await;
+        let end = listing
+            .batches()
+            .next_back()
+            .map_or(0, |last| last.0)
+            .max(from.unwrap_or(0).saturating_add(MILESTONE_EVERY));
         // A seal in position 0 would hide the loss of a truncation point, and a writer that has stored anything is past it.
-        let free = (from.unwrap_or(1)..end.saturating_add(4 * WINDOW)).filter(|it| !sizes.contains_key(it));
-        let free = Vec::from_iter(free.map(|position| keys::position(writer, Position(position))));
+        let reach = from.unwrap_or(1)..end.saturating_add(4 * WINDOW);
+        let free = Vec::from_iter(reach.flat_map(|position| listing.free_keys(Position(position))));
         if free.is_empty() && milestone().await == from {
             return;
         }
         let put_seal = async |key: String| bucket.create_unchecked(&key, seal_body()).await;
         stream::iter(free.into_iter().rev()).for_each_concurrent(READS_AT_ONCE, put_seal).await;
     }
-}
-
-/// The size of each numbered object in a folder, `from` one number on.
-async fn sizes_in(bucket: &Bucket, folder: &str, from: u64) -> Map<u64, u64> {
-    let listed = bucket.list(folder, keys::before(folder, from).as_deref()).await;
-    listed.iter().filter_map(|it| Some((keys::number_in(folder, &it.key)?, it.size))).collect()
-}
-
-fn last_batch(sizes: &Map<u64, u64>) -> Option<u64> {
-    let seal_size = seal_body().len() as u64;
-    sizes.iter().filter(|(_, size)| **size != seal_size).map(|(&position, _)| position).max()
 }
 
 /// Fails if a position that we have sealed had been `stored`. The other arguments are those of [`seal`], and its result.
@@ -182,23 +177,4 @@ async fn was_truncated(bucket: &Bucket, writer: IncarnationId) -> bool {
         async |folder: String| bucket.first(&folder, |key| keys::parse(key).is_some()).await.is_some();
     join_all(keys::segment_folders(writer).map(has_segment)).await.contains(&true)
         && bucket.get(&keys::position(writer, Position(0))).await.is_none()
-}
-
-/// Returns the batch at `position`, or `None` if a seal is there. A free position gets our seal.
-async fn occupy(
-    bucket: &Bucket,
-    writer: IncarnationId,
-    position: Position,
-    listed_size: Option<u64>,
-) -> Result<Option<Parcel>, Corrupt> {
-    let key = keys::position(writer, position);
-    let read = if let Some(size) = listed_size { bucket.get_sized(&key, size).await } else { None };
-    let found = match read {
-        Some(found) => found,
-        None => match bucket.create(&key, seal_body()).await {
-            Created::Ours => return Ok(None),
-            Created::Taken(found) => found,
-        },
-    };
-    Parcel::decode(writer, position, &found)
 }

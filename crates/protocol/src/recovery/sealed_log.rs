@@ -152,10 +152,7 @@ impl SealedLog {
                     chunks.extend(index.into_iter().filter(|(its, _)| its == shard).map(|(_, chunk)| chunk));
                 }
                 Unread::Batch(position) => {
-                    let key = keys::position(self.writer, position);
-                    let found =
-                        bucket.get(&key).await.map(|body| Parcel::decode(self.writer, position, &body));
-                    let batch = found.transpose()?.flatten().ok_or(Damage::Missing(key))?.batch;
+                    let batch = self.read_batch(bucket, position).await?.batch;
                     entries.extend(
                         batch
                             .entries
@@ -178,6 +175,19 @@ impl SealedLog {
         entries.sort_by_key(|entry| entry.version);
         self.decide(bucket, &mut entries, &undecided, after).await?;
         Ok(entries)
+    }
+
+    /// To restore either of its two objects is enough.
+    async fn read_batch(&self, bucket: &Bucket, position: Position) -> Result<Parcel, Damage> {
+        let read = async |key: String| {
+            let found = bucket.get(&key).await.map(|body| Parcel::decode(&key, &body));
+            found.transpose()?.flatten().ok_or(Damage::Missing(key))
+        };
+        let [own, copy] = keys::position_and_copy(self.writer, position);
+        match read(own).await {
+            Err(damage) => read(copy).await.or(Err(damage)),
+            sound => sound,
+        }
     }
 
     /// Drops those of the undecided prepares after `after` that aborted. It fails while their term is still damaged.

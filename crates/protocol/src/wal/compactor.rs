@@ -204,8 +204,9 @@ impl Compactor {
             *self.named.lock() = all.count;
             self.named_more.notify_waiters();
             self.snapshotted.lock().forget(&all, position, &rolls.lines);
-            let passed =
-                (point.position.0..position.0).map(|passed| keys::position(writer, Position(passed)));
+            let passed = (point.position.0..position.0)
+                .flat_map(|passed| keys::position_and_copy(writer, Position(passed)))
+                .filter(|key| truncation::has_copies() || !keys::is_copy(key));
             let mut garbage: Vec<_> = passed.chain(dropped).collect();
             if point.number > 0 {
                 garbage.push(keys::truncation_point(writer, point.number));

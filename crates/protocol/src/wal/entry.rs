@@ -78,18 +78,19 @@ impl Parcel {
     }
 
     /// `None` if a seal is there.
-    pub fn decode(writer: IncarnationId, position: Position, body: &[u8]) -> Result<Option<Self>, Corrupt> {
-        let key = keys::position(writer, position);
-        let (own, carried) = match envelope::unwrap(&key, body)? {
+    pub fn decode(key: &str, body: &[u8]) -> Result<Option<Self>, Corrupt> {
+        let (own, carried) = match envelope::unwrap(key, body)? {
             LogObject::Seal => return Ok(None),
-            LogObject::Parcel { own, carried } => (envelope::unwrap(&key, &own)?, carried),
+            LogObject::Parcel { own, carried } => (envelope::unwrap(key, &own)?, carried),
             own => (own, Vec::new()),
         };
         match own {
-            LogObject::Batch(batch) if (batch.writer, batch.position) == (writer, position) => {
+            LogObject::Batch(batch)
+                if keys::position(batch.writer, batch.position) == keys::original(key) =>
+            {
                 Ok(Some(Self { batch, carried }))
             }
-            _ => Err(Corrupt::new(&key, "it belongs at another position")),
+            _ => Err(Corrupt::new(key, "it belongs at another position")),
         }
     }
 

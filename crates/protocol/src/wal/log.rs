@@ -1,10 +1,10 @@
 //! The log writer: one pipelined stream of create-if-absent writes for all of an incarnation's shards.
 //!
-//! A position counts as soon as it is stored, so a slow PUT holds up only the shards that have an entry in
-//! it. An entry is durable once its own position is stored, or one that [carries](super::carrying) it, and the entry
-//! that it builds on is durable. A read is confirmed by *any* position that was first sent after it ran.
+//! An object counts as soon as it is stored, so a slow PUT holds up only the shards that have an entry in it. An entry
+//! is durable once [two stored objects](super::copies) hold its batch, and the entry that it builds on is durable. A read
+//! is confirmed by *any* two that were first sent after it ran.
 //!
-//! A batch is *exposed* until we know of a stored position that holds it. The writer never sends a position [`WINDOW`] or
+//! A batch is *exposed* until we know of those two objects. The writer never sends a position [`WINDOW`] or
 //! more past an exposed batch. That is what lets a successor fence it with a bounded number of seals.
 //! `models/wal.py` checks these rules.
 
@@ -20,12 +20,14 @@ use std::{
 
 use bucket::{Bucket, Class, Created, envelope};
 use bytes::Bytes;
+use futures::future::{OptionFuture, join, join_all};
 use host::{Host, Instant, Set};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
 use super::{
     carrying::{Carrier, Exposed},
+    copies::{Holders, Object},
     entry::{Batch, Contents, Entry, LogObject, Parcel},
     gate::{Durability, Fate, Gate, Positions},
     read_lease::{ReadLease, Validity},
@@ -106,6 +108,14 @@ struct Flight {
     /// The encoded batch, for later positions to carry.
     body: Arc<OnceLock<Bytes>>,
     carries: Positions,
+    copy_carries: bool,
+    /// Our uptime when it was sent, if it is marked for a read lease.
+    lease_from: Option<Duration>,
+    /// How many of its own objects are not known to be stored.
+    awaited: usize,
+    holders: Holders,
+    /// The objects of this position and of later ones.
+    confirmers: Holders,
 }
 
 /// A term that our batches name.
@@ -135,6 +145,8 @@ struct State {
     /// The terms of our latest prepares, oldest first.
     terms: VecDeque<Named>,
     pacer: Pacer,
+    /// Whether a position has been sent with a copy, as all later ones then are.
+    has_sent_a_copy: bool,
     ended: bool,
 }
 
@@ -192,7 +204,7 @@ impl State {
         let last = self.exposed().next_back().filter(fits).filter(|it| it.waiting.is_anyone())?;
         bucket
             .refuses_hedges()
-            .then(|| paced.max(last.sent_at + bucket.round_trip().min(bucket.queueing_after())))
+            .then(|| paced.max(last.sent_at + bucket.round_trip().min(bucket.queueing_after() / 2)))
     }
 
     fn prepare_in(&mut self, term: Term) {
@@ -425,6 +437,11 @@ impl Log {
         state.exposed().next().or(blocking).map_or(Duration::ZERO, |flight| self.host.now() - flight.sent_at)
     }
 
+    /// How many times each byte that is appended must be uploaded before it is durable.
+    pub fn uploads_of_a_batch(&self) -> usize {
+        Object::of_a_position().len()
+    }
+
     /// Stops writing for good. Whatever is in flight has an unknown outcome.
     pub fn end(&self, cause: &'static str) {
         let mut state = self.state.lock();
@@ -554,7 +571,22 @@ impl Log {
             previous,
         });
         let written = Written { batch: batch.clone(), prepares, bytes };
-        state.flights.push_back(Flight { written, waiting, sent_at: now, body: body.clone(), carries });
+        // A position that is sent only to carry an overdue batch may have none after it, to be the second holder.
+        let (objects, copy_carries) = (Object::of_a_position(), demand == 0);
+        let begins_copies =
+            objects.contains(&Object::Copy) && !mem::replace(&mut state.has_sent_a_copy, true);
+        state.flights.push_back(Flight {
+            written,
+            waiting,
+            sent_at: now,
+            lease_from,
+            body: body.clone(),
+            carries,
+            copy_carries,
+            awaited: objects.len(),
+            holders: Holders::default(),
+            confirmers: Holders::default(),
+        });
         new_terms.into_iter().for_each(|term| state.name_again(term));
         drop(state);
 
@@ -565,39 +597,59 @@ impl Log {
             if may_be_carried {
                 body.get_or_init(|| own.clone());
             }
-            match log.bucket.create(&keys::position(log.writer, position), Parcel::encode(own, carried)).await
-            {
-                Created::Ours => {
-                    lease_from.inspect(|&sent_at| log.read_lease.extend(sent_at));
-                    log.stored_clock.fetch_max(clock.0, Relaxed);
-                    log.stored(position)
-                }
-                // This is the fence. Nothing that needs this position is ever marked durable, so no client hears of it.
-                Created::Taken(_) => log.end("a successor sealed our log"),
-            }
+            let parcel = Parcel::encode(own.clone(), carried);
+            let bodies = [parcel.clone(), if copy_carries { parcel } else { own }];
+            let creates = objects.iter().zip(keys::position_and_copy(writer, position)).zip(bodies);
+            let creates = creates.map(|((&object, key), body)| log.create(position, object, key, body));
+            let mark = begins_copies.then(|| async {
+                log.bucket.put(&keys::copies_begin(writer, position), envelope::wrap(&())).await
+            });
+            join(join_all(creates), OptionFuture::from(mark)).await;
         });
     }
 
-    /// The durability rule. `position` holds our batch, so it confirms every read that was waiting when it
-    /// was sent, and makes durable every entry that needs no batch but those that it holds.
-    fn stored(&self, position: Position) {
+    async fn create(&self, position: Position, object: Object, key: String, body: Bytes) {
+        match self.bucket.create(&key, body).await {
+            Created::Ours => self.stored(position, object),
+            // This is the fence. Nothing that needs this position is ever marked durable, so no client hears of it.
+            Created::Taken(_) => self.end("a successor sealed our log"),
+        }
+    }
+
+    /// The durability rule. An `object` of ours counts for every read that was waiting when its `position` was sent, and
+    /// for every batch that it holds. An entry is durable when it needs no batch that is still exposed.
+    fn stored(&self, position: Position, object: Object) {
         let (now, mut guard, mut ready) = (self.host.now(), self.state.lock(), Vec::new());
         let state = &mut *guard;
         assert!(state.unstored.contains(position), "{position:?} was written twice");
-        let unstored = state.unstored.without(position);
-        state.unstored = unstored;
-        let Flight { sent_at, carries, .. } = state.flights[(position.0 - state.durable_below().0) as usize];
-        let exposed = state.exposed.without(position).except(carries);
-        state.exposed = exposed;
-        state.pacer.stored(now - sent_at);
-        state.carrier.note_stored(position, now - sent_at, now);
-        for Flight { written, waiting, .. } in &mut state.flights {
-            ready.extend(waiting.reads.take_if(|_| written.batch.position <= position));
-            ready.extend(waiting.entries.extract_if(.., |fate| fate.needs().among(exposed).is_empty()));
+        let index = (position.0 - state.durable_below().0) as usize;
+        state.flights[index].awaited -= 1;
+        let Flight { sent_at, carries, copy_carries, awaited, .. } = state.flights[index];
+        if awaited == 0 {
+            state.unstored = state.unstored.without(position);
+        }
+        if object != Object::Copy {
+            state.pacer.stored(now - sent_at);
+            state.carrier.note_stored(position, now - sent_at, now);
+        }
+        // An entry needs no later batch than its own.
+        for Flight { written, waiting, holders, confirmers, lease_from, .. } in &mut state.flights {
+            let Batch { position: its, clock, .. } = *written.batch;
+            if its <= position && confirmers.add(object) {
+                lease_from.take().inspect(|&sent_at| self.read_lease.extend(sent_at));
+                self.stored_clock.fetch_max(clock.0, Relaxed);
+                ready.extend(waiting.reads.take());
+            }
+            let is_held =
+                its == position || (copy_carries || object != Object::Copy) && carries.contains(its);
+            if is_held && holders.add(object) {
+                state.exposed = state.exposed.without(its);
+            }
+            ready.extend(waiting.entries.extract_if(.., |fate| fate.needs().among(state.exposed).is_empty()));
         }
         ready.iter().for_each(Fate::mark_durable);
 
-        let is_stored = |flight: &mut Flight| !unstored.contains(flight.written.batch.position);
+        let is_stored = |flight: &mut Flight| flight.awaited == 0;
         while let Some(Flight { written, .. }) = state.flights.pop_front_if(is_stored) {
             self.durable_bytes.fetch_add(written.bytes, Relaxed);
             self.pending_bytes.fetch_sub(written.bytes, Relaxed);

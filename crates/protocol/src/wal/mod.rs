@@ -4,8 +4,8 @@
 //! gathers entries into batches, and stores each batch at the next numbered *position* with a
 //! create-if-absent write. Many positions are in flight at once, so the rule is:
 //!
-//! > **An entry is durable when a position is known to hold its batch, and the entry that it builds on is
-//! > durable.** That is its own position, or a later one that [carries](carrying) the batch too.
+//! > **An entry is durable when two objects are known to hold its batch, and the entry that it builds on is
+//! > durable.** Those are any of its own position, that position's [copy](copies), and later ones that [carry](carrying) it too.
 //!
 //! The same rule fences a zombie, which is a node that was given up for dead and is still running. The
 //! writer stays within a fixed *window* of the first batch that it does not know to be stored. Before
@@ -27,6 +27,7 @@
 
 mod carrying;
 mod compactor;
+mod copies;
 pub(crate) mod entry;
 mod gate;
 mod history;

@@ -186,7 +186,7 @@ async fn read_either(bucket: &Bucket, listed: &[Listed]) -> Result<Option<Trunca
     damage.map_or(Ok(None), Err)
 }
 
-/// Whether points have copies. Format 12 has none.
+/// Whether points and batches have copies. Format 12 has none.
 pub(crate) fn has_copies() -> bool {
     bucket::format::active() >= 13
 }

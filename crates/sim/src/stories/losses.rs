@@ -7,7 +7,7 @@ use futures::future::join_all;
 use lab::history::database_name;
 
 use super::{Step, trio};
-use crate::{Cluster, Halt, Setup, millis, run::RECOVERY_LIMIT, secs};
+use crate::{Cluster, Halt, Point, Setup, Verb, millis, run::RECOVERY_LIMIT, secs};
 
 const KINDS: [&str; 9] = [
     "/log/",
@@ -84,6 +84,26 @@ pub async fn the_bucket_loses_one_object(cluster: &Cluster) -> Step {
         }
     }
     cluster.bucket.restore(&content);
+    Ok(())
+}
+
+/// Nodes are killed under load, and one of the last objects of each log is then lost or damaged. No client may notice.
+pub async fn the_end_of_a_log_is_harmed(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let victims = cluster.machines().filter(|&node| node == 0 || cluster.dice.chance(0.5));
+    let victims: Step<Vec<_>> = victims.map(|node| Ok((node, cluster.incarnation(node)?))).collect();
+    let recovery = cluster.traps.stall(Point::before(Verb::List, "/log/"));
+    for (node, writer) in victims? {
+        cluster.kill(node);
+        cluster.sleep(cluster.dice.up_to(millis(100))).await;
+        let mut keys = cluster.bucket.keys(&format!("/log/{writer}/"));
+        keys.drain(..keys.len().saturating_sub(8));
+        if !keys.is_empty() {
+            let key = cluster.dice.pick(&keys);
+            if cluster.dice.chance(0.5) { _ = cluster.bucket.lose(&key) } else { cluster.bucket.plant(&key) }
+        }
+    }
+    drop(recovery);
     Ok(())
 }
 

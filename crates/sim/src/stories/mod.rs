@@ -173,6 +173,7 @@ pub const STORIES: &[Story] = &stories![
     bystanders::nothing_waits_for_a_node_that_stays_cut_off in watched_trio,
     bystanders::a_handover_does_not_wait_for_a_neighbours_upload in gray::with_room_for_megabytes,
     bystanders::a_group_moves_though_its_manifests_are_slow in watched_trio,
+    losses::the_end_of_a_log_is_harmed in losses::prepare,
     losses::the_bucket_loses_one_object in losses::prepare,
     markers::every_node_restarts_among_delete_markers in markers::prepare,
     markers::the_time_is_told_among_delete_markers in watched_trio,

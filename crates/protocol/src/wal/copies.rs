@@ -1,0 +1,38 @@
+//! Nothing counts while one object alone holds it. What the bucket loses of a log's last moments could not otherwise be
+//! told from what never arrived.
+//!
+//! So each batch also goes to a second key, as a *copy* that seldom carries anything. We wait for any two objects, and not for a
+//! position and its own copy, so that the quickest PUTs still count. `models/batch_copies.py` checks the rule.
+
+/// One of the objects that a position is sent as.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Object {
+    Position,
+    Copy,
+    /// A position of format 12, which has no copy.
+    Sole,
+}
+
+impl Object {
+    /// In the order of [their keys](crate::keys::position_and_copy).
+    pub fn of_a_position() -> &'static [Self] {
+        if super::truncation::has_copies() { &[Self::Position, Self::Copy] } else { &[Self::Sole] }
+    }
+}
+
+/// The stored objects that hold something.
+#[derive(Default)]
+pub(super) struct Holders {
+    count: usize,
+    /// A successor that has yet to hear of format 13 seals no copies, so those alone prove nothing.
+    has_position: bool,
+}
+
+impl Holders {
+    /// Returns whether they are now enough.
+    pub fn add(&mut self, object: Object) -> bool {
+        self.count += 1;
+        self.has_position |= object != Object::Copy;
+        object == Object::Sole || self.count >= 2 && self.has_position
+    }
+}
