@@ -26,6 +26,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 
 | Area | Entry | Status |
 |---|---|---|
+| committing | [Two stored objects hold each batch before its commits are acknowledged](a-copy-of-each-batch.md) | current |
 | committing | [A batch reserves its sequence values at once, and each statement has its own timeout](batches-and-timeouts.md) | current |
 | committing | [A position carries the batches that are still in flight](carrying-batches.md) | current |
 | committing | [A transaction across databases that was refused for 60 s](cold-parts.md) | current |
@@ -43,7 +44,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [An answer waits for two things, and shards keep no lists of waiters](tickets.md) | current |
 | committing | [A lock that outlives its version runs again](waves-of-aborts.md) | current |
 | committing | [What a replay lets SKIP LOCKED skip](what-a-replay-may-skip.md) | current |
-| committing | [Each batch is stored twice before its commits are acknowledged](a-copy-of-each-batch.md) | proposed |
 | committing | [Deciding a chain of payments at once](chains-of-verdicts.md) | replaced |
 | committing | [A verdict that its coordinator has in hand is not forced](forcing-storms.md) | replaced |
 | committing | [Transactions that fight over a row take turns, and the owner remembers the fight](turns.md) | replaced |
@@ -192,12 +192,10 @@ Entries keep the words of their day. The code has since taken the ones that data
 
 | Area | Entry | Status |
 |---|---|---|
-| committing | [Four coincidences let one lost object halve a payment](bug-a-lost-object-still-halved-a-payment.md) | open |
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
 | committing | [A whole payment across databases starves behind lockers](bug-a-whole-payment-starves-behind-lockers.md) | open |
 | committing | [Readers that write elsewhere halve a writer's commits](bug-readers-halve-a-writers-commits.md) | open |
 | committing | [Three fixes brought needless errors](bug-three-needless-errors-of-locks-and-import.md) | open |
-| ownership | [A damaged batch or segment of a dead node kept all its databases out](bug-a-damaged-batch-stopped-every-database.md) | open |
 | ownership | [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md) | open |
 | failover | [A part of the bucket answers nobody](bug-a-part-of-the-bucket-answers-nobody.md) | open |
 | failover | [Healthy nodes are replaced, and storms only count it](bug-healthy-nodes-are-replaced.md) | open |
@@ -235,6 +233,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A lock can be granted on a snapshot from before its last holder](bug-a-lock-is-granted-on-an-old-snapshot.md) | fixed |
 | committing | [A live transaction lost its locks after ten minutes](bug-a-lock-lapsed-after-ten-minutes.md) | fixed |
 | committing | [Losing one of a log's last batches, or a term's last decision, halved a payment with no error](bug-a-lost-last-object-halved-a-payment.md) | fixed |
+| committing | [Four coincidences let one lost object halve a payment](bug-a-lost-object-still-halved-a-payment.md) | fixed |
 | committing | [A move to a newer snapshot handed out a job without its lock](bug-a-move-handed-out-a-job-without-its-lock.md) | fixed |
 | committing | [A payment backed off just as a stall of the bucket ended](bug-a-payment-backed-off-after-a-stall.md) | fixed |
 | committing | [A log's recovery kept a commit without saying that its decision was stored](bug-a-recovered-log-did-not-speak-of-its-decisions.md) | fixed |
@@ -256,6 +255,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [Some commits changed rows that others had locked](bug-some-commits-passed-row-locks.md) | fixed |
 | committing | [Stricter locks refused four kinds of transaction](bug-stricter-locks-refuse-four-transactions.md) | fixed |
 | committing | [A transaction with the last serial never expired](bug-the-last-serial-never-expired.md) | fixed |
+| ownership | [A damaged batch or segment of a dead node kept all its databases out](bug-a-damaged-batch-stopped-every-database.md) | fixed |
 | ownership | [A drain paused databases for over 2 s](bug-a-drain-paused-databases-for-too-long.md) | fixed |
 | ownership | [A gateway waits for a database's last owner](bug-a-gateway-waits-for-the-last-owner.md) | fixed |
 | ownership | [A node that failed amid a handover stalled bystanders for up to 3.4 s](bug-a-handover-added-to-a-stall.md) | fixed |

@@ -1,6 +1,6 @@
 # A damaged batch or segment of a dead node kept all its databases out
 
-Kind: bug. Area: ownership. Status: open.
+Kind: bug. Area: ownership. Status: fixed.
 
 **Cause.** Only that object said whose commits it held, so any database might have had one there.
 
@@ -21,7 +21,7 @@ and their logs do not say what was where.
 - From format 13 each truncation point has a copy, under the next key of the same folder, so that recovery needs no more requests. The writer stores it before it deletes anything.
   That is one more PUT and one more DELETE every two seconds for a busy node, and none is on a transaction's path. A takeover does not wait for the copy of a final point.
 
-**What is left,** under `known_bug_a_damaged_batch_stops_every_database_of_a_dead_node`.
+**What was left** until each batch had a copy:
 
 | Object | Why all its log's databases stay out |
 |---|---|
@@ -30,7 +30,7 @@ and their logs do not say what was where.
 
 We checked the first row in the simulator. Two runs of one seed updated `shop` and `mill`, and were killed: of their eight objects, only the last batch differed. We also tried the cheapest cure, by having a read put an empty batch
 after the commit. Damage to the commit's batch then spared the other database, but damage to the empty one stopped it, since nothing says that it was empty. So that only moves the bug. A batch that promised that the next is empty would need
-a new format. A second copy of each batch would cure both rows.
+a new format. [A second copy of each batch](a-copy-of-each-batch.md) cures both rows: `either_copy_of_a_logs_last_batch_is_enough`, and the story `the_end_of_a_log_is_harmed`.
 
 **Tests.** `a_damaged_batch_stops_only_the_databases_that_the_next_says_were_in_it` and `a_lost_or_damaged_segment_stops_only_the_databases_that_need_it`. Each harms every such object in turn, and restores it later.
 Also `a_lost_batch_is_named_if_the_next_had_seen_it_stored` and `either_copy_of_a_truncation_point_is_enough`.

@@ -1,6 +1,6 @@
 # Four coincidences let one lost object halve a payment
 
-Kind: bug. Area: committing. Status: open.
+Kind: bug. Area: committing. Status: fixed.
 
 **How it showed.** [Format 10](bug-a-lost-last-object-halved-a-payment.md) made objects speak of each other, and admitted four ways in which a loss still left one side of a payment, with no error.
 In each, some object or some living node knew better, or could have been made to.
@@ -27,8 +27,8 @@ that it found. Sealing a term is always safe. The two waits only come before a v
 
 **What was left.** Each needs the bucket to lose an object within about two seconds of storing it.
 
-- *A last batch: its commits are undone* (`known_bug_a_lost_last_batch_...`). What is left in the bucket is what a crash just before that PUT leaves, byte for byte,
-  and nobody who is alive has heard of it. Recovery must serve after such a crash, so it serves here. Only a second PUT before every acknowledgment would tell the two apart. That could double the bill for logs, and we have not tried it.
+- *A last batch: its commits are undone*. What is left in the bucket is what a crash just before that PUT leaves, byte for byte,
+  and nobody who is alive has heard of it. Recovery must serve after such a crash, so it serves here. Only a second PUT before every acknowledgment would tell the two apart. [Format 13 makes it](a-copy-of-each-batch.md): `no_write_is_acknowledged_while_one_object_alone_holds_it`.
 - *A last decision: its payments are undone, or halved.* We wrote here that no fix was possible, which was not so. [A second copy](bug-one-copy-of-a-decision-was-not-enough.md) cures most of it.
 
 **Mistakes.** `crates/sim/mistakes/losses.toml` drops each of these rules, and the main ones of format 10. No story's bucket loses the very object at the very moment, so a mistake may now name a test and no story.
