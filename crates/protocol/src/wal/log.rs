@@ -601,7 +601,7 @@ impl Log {
             let bodies = [parcel.clone(), if copy_carries { parcel } else { own }];
             let creates = objects.iter().zip(keys::position_and_copy(writer, position)).zip(bodies);
             let creates = creates.map(|((&object, key), body)| log.create(position, object, key, body));
-            let mark = begins_copies.then(|| async {
+            let mark = begins_copies.then_some(async {
                 log.bucket.put(&keys::copies_begin(writer, position), envelope::wrap(&())).await
             });
             join(join_all(creates), OptionFuture::from(mark)).await;
