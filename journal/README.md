@@ -208,13 +208,11 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md) | open |
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
 | sql | [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md) | open |
-| sql | [A row trigger limits the size of a lone COPY](bug-a-row-trigger-limits-a-lone-copy.md) | open |
-| sql | [Small differences that give no error](bug-small-differences-that-give-no-error.md) | open |
+| sql | [Two merchants' oids can overlap](bug-small-differences-that-give-no-error.md) | open |
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
 | sessions | [An advisory key cannot be taken in both ways](bug-an-advisory-key-is-taken-in-two-ways.md) | open |
 | sessions | [An application's setting is NULL once it is undone](bug-an-undone-setting-was-null.md) | open |
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
-| security | [A definer function's cursor is read as its owner](bug-a-definers-cursor-is-read-as-its-owner.md) | open |
 | security | [DROP ROLE orphans objects, privileges and policies](bug-drop-role-orphaned-objects.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
 | security | [The audit log lost lines if a node died, or nobody read it](bug-the-audit-log-lost-lines.md) | open |
@@ -397,6 +395,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A partitioned table's primary key held NULLs](bug-a-parents-primary-key-held-nulls.md) | fixed |
 | sql | [A column with a schema was read from an alias, so a DELETE of one row deleted all](bug-a-qualified-column-meant-an-alias.md) | fixed |
 | sql | [A read of the past was told that it had an advisory lock](bug-a-read-of-the-past-was-given-an-advisory-lock.md) | fixed |
+| sql | [A row trigger limits the size of a lone COPY](bug-a-row-trigger-limits-a-lone-copy.md) | fixed |
 | sql | [A search path of `shop--eu` paid `shop`](bug-a-search-path-led-to-another-merchant.md) | fixed |
 | sql | [A sequence that was read as a table missed what others had drawn](bug-a-sequence-was-read-as-of-the-snapshot.md) | fixed |
 | sql | [A `setval` could take effect after its 40001](bug-a-setval-landed-after-its-refusal.md) | fixed |
@@ -447,6 +446,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [Three slips in the fixes for constants, `lag` and joined names](bug-three-slips-in-the-fixes-for-answers.md) | fixed |
 | sql | [Triggers and functions ran too often, too seldom, or as the wrong user](bug-triggers-and-calls-ran-in-the-wrong-context.md) | fixed |
 | sql | [Two locks were accepted and excluded nobody](bug-two-locks-exclude-nobody.md) | fixed |
+| sql | [Two transactions shared a `txid_current()`](bug-two-transactions-shared-a-number.md) | fixed |
 | sql | [Valid names were refused, or said not to exist](bug-valid-names-were-not-found.md) | fixed |
 | sql | [Some writes that PostgreSQL refuses were taken](bug-writes-that-postgres-refuses-were-taken.md) | fixed |
 | sessions | [A cursor gave rows that a later write had changed](bug-a-cursor-missed-a-later-write.md) | fixed |
@@ -500,6 +500,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [One merchant's unread feeds filled a node's memory](bug-unread-feeds-filled-a-nodes-memory.md) | fixed |
 | security | [A tenant that had given its memory back could still lose its sessions](bug-a-debtor-paid-twice.md) | fixed |
 | security | [A definer function used its caller's schema](bug-a-definer-used-its-callers-schema.md) | fixed |
+| security | [A definer function's cursor is read as its owner](bug-a-definers-cursor-is-read-as-its-owner.md) | fixed |
 | security | [A dozen tenants could take a whole pool of memory](bug-a-dozen-tenants-took-a-pool.md) | fixed |
 | security | [A drop that is sent whole can conflict with a cluster's first role](bug-a-drop-conflicts-with-the-first-role.md) | fixed |
 | security | [A merchant could search for a schema with another's fingerprint](bug-a-fingerprint-could-be-forged.md) | fixed |

@@ -11,7 +11,11 @@ A transaction that changes a setting pays one comparison of lengths. The list st
 
 **Test.** `answers/cases/undone_settings.sql`.
 
+## Stored code
+
+The session never heard of a name that stored code set, and that an error, a handler or the end of a `SET` clause undid within the statement. The engine now lists the names that are new to its session, and sends each as a notice
+that no client is shown. Notices already go with errors and commits, so no format changes. If the session has read on, the statement asks it to wait, as a `SET` in stored code does. That costs one more run for each session.
+
 ## What is left
 
-The session never hears of a name that stored code set and that was undone within the statement: `known_bug_a_setting_of_stored_code_that_failed_is_null`.
-A handler and a `SET` clause could leave an empty value behind. An error would have to carry the names between nodes.
+Names beyond the 2 KiB: `known_bug_an_undone_setting_is_null_after_many_names`. They could stay in the session, which a statement would then have to ask about each name that it does not find.

@@ -1,12 +1,20 @@
-# Small differences that give no error
+# Two merchants' oids can overlap
 
 Kind: bug. Area: sql. Status: open.
 
-Each was listed as a difference or a limit. An independent reading of a3d88760, by a model, called them wrong answers. No fix has been tried since.
+It was listed as a limit of [moving oids by a hash](bug-the-oid-of-a-type-was-read-in-another-merchant.md). An independent reading of a3d88760, by a model, called it a wrong answer.
 
-| What | The account | Test |
-|---|---|---|
-| Two merchants' ranges of oids can overlap | [The oid of a type](bug-the-oid-of-a-type-was-read-in-another-merchant.md) | `known_bug_two_of_40_000_merchants_have_the_same_oids` |
-| Two transactions can share a `txid_current()` | It is made of the time and 11 bits of the session's process. More bits would need a number that only one live node has | `known_bug_two_transactions_of_one_microsecond_share_a_number` |
+**Test.** `known_bug_two_of_40_000_merchants_have_the_same_oids`.
+
+## What is left
+
+These were worked out on paper, and none was built.
+
+| Option | Outcome |
+|---|---|
+| A better hash | 40,000 ranges of 300 oids, among 436 million, overlap in about 1,100 pairs whatever the hash |
+| Refuse an oid that lies in two databases' ranges | Each lookup would list all databases, and one merchant in twenty would have its driver's lookups of types refused for good |
+| Refuse an oid that this connection was not given | Pools keep types across connections. And the connection may have been given the other's |
+| Have `CREATE DATABASE` draw its range from a table of the cluster | It would work. But sessions work out a range from the name alone, so each node needs a copy of that table, and each creation, copy and restore must write it |
 
 That reading also listed rare regular expressions, but [those had been mended](bug-differences-were-listed-and-not-refused.md). We sent 386,000 more random patterns with nested groups to both servers. Each got PostgreSQL's answer or, for about half, 0A000.

@@ -201,6 +201,11 @@ pub trait Backend: Send + 'static {
         async { Ok(None) }
     }
 
+    /// A number that no other transaction gets. `None` if not every node would understand it.
+    fn number_transaction(&self) -> Option<std::num::NonZeroU64> {
+        None
+    }
+
     /// Refuses a moment that is too old to read, or in the future.
     fn check_range(&mut self, _moment: i64, _: &Cancel) -> impl Future<Output = Result<(), SqlError>> + Send {
         async { Err(no_past()) }

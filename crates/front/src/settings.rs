@@ -632,6 +632,16 @@ impl Scoped {
         }
     }
 
+    /// For a setting that stored code has set, in work that was undone.
+    pub fn keep_name(&mut self, name: &str) {
+        let keep = |settings: &mut Settings| {
+            settings.note_set(name);
+            settings.keep_names_of(&settings.clone());
+            Ok(())
+        };
+        self.change(false, keep).ok();
+    }
+
     /// The others were set by statements that the session ran ahead to, and that an error has since skipped.
     pub fn keep_first_names(&mut self, count: usize) {
         if self.current.ever_set().len() > count {

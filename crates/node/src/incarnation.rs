@@ -25,7 +25,7 @@ use crate::{
         routes::Router,
         time::Timekeeper,
     },
-    gateway::pacing::Pacing,
+    gateway::{numbers::Numbers, pacing::Pacing},
     health::Health,
     proof::Prover,
     rpc::{
@@ -69,6 +69,7 @@ pub struct Incarnation {
     pub resolver: Arc<Resolver>,
     pub admission: Arc<Admission>,
     pub pacing: Pacing,
+    pub numbers: Numbers,
     pub health: Arc<Health>,
     pub prover: Arc<Prover>,
     pub peers: Arc<Peers>,
@@ -137,6 +138,7 @@ impl Incarnation {
     fn assemble(cx: &Context, this: &Weak<Self>) -> Self {
         let Context { shared, host, bucket, .. } = cx;
         let (tuning, resolver) = (&shared.config.tuning.protocol, Resolver::new(host, bucket, &cx.decisions));
+        let roster = cx.members.roster();
         let health = Health::new(cx);
         let prover = Prover::new(cx, &health);
         let peers = Peers::new(cx, this.clone());
@@ -213,6 +215,7 @@ impl Incarnation {
             capture: Capture::new(cx, &shards),
             admission: Arc::default(),
             pacing: Pacing::new(host),
+            numbers: Numbers::new(cx.me, roster.live.keys().chain(&roster.gone).copied()),
             lanes: Lanes::new(crate::shard::state::LONGEST_QUEUE),
             parking: Parking::new(cx, &health, &prover, &writer),
             health,

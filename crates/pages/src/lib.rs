@@ -84,7 +84,8 @@ pub use store::{CacheConfig, CacheStats, PageStore};
 pub use trail::Miss;
 pub use tuning::Tuning;
 pub use vfs::{
-    Connection, MAX_WRITTEN_BYTES, OnMiss, Prepared, ReadFailure, Spill, Text, add_collation, heap,
+    Connection, MAX_WRITTEN_BYTES, Mark, OnMiss, Prepared, ReadFailure, Spill, Spool, Text, add_collation,
+    heap,
 };
 
 #[derive(Clone, Debug, thiserror::Error)]

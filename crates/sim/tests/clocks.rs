@@ -57,3 +57,25 @@ fn a_racing_clock_is_not_believed_when_the_buckets_leaps() {
         })
     });
 }
+
+/// The time then stands still too, on every node at the same microsecond.
+#[test]
+fn transactions_have_numbers_of_their_own_while_the_buckets_clock_is_stopped() {
+    holds("now_outlives_every_node", |cluster| {
+        Box::pin(async move {
+            cluster.bucket.stop_clock();
+            cluster.sleep(20 * SECOND).await;
+            let mut given = std::collections::BTreeSet::new();
+            for node in [0, 1] {
+                let mut client = cluster.log_in(node).await.map_err(|_| Halt::Astray)?;
+                for _ in 0..5 {
+                    let number = client.query("SELECT txid_current()").await.map_err(|_| Halt::Astray)?;
+                    if !given.insert(format!("{number:?}")) {
+                        return Err(Halt::Wrong(format!("two transactions have {number:?}")));
+                    }
+                }
+            }
+            Ok(())
+        })
+    });
+}

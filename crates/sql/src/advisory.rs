@@ -305,7 +305,7 @@ pub(crate) fn check_no_session_holds(connection: &Connection) -> Result<()> {
     for lock in locks {
         for hold in holds_of(connection, lock.key)? {
             if !(hold.lock.is_shared && lock.is_shared)
-                && hold.process != connection.context().client()?.process
+                && hold.process != connection.context().client()?.numbers.process
             {
                 return Err(taken_in_both_ways());
             }

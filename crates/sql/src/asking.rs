@@ -4,7 +4,7 @@
 //! would slow those that need none. So the engine fails with a [`Question`], and the session runs its transaction again with
 //! what was missing. If it is too late for that the client gets the 40001, and its retry is served.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, num::NonZeroU64, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use values::{Result, SqlError, SqlState};
@@ -46,11 +46,31 @@ pub struct Sender {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Client {
-    pub process: u32,
+    pub numbers: Numbers,
     pub address: Option<SocketAddr>,
     pub application: String,
     /// `current_query()`, unless it is long.
     pub query: Option<Arc<str>>,
+}
+
+/// They travel as one integer, which in format 12 is only the process.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(from = "u128", into = "u128")]
+pub struct Numbers {
+    pub process: u32,
+    pub transaction: Option<NonZeroU64>,
+}
+
+impl From<u128> for Numbers {
+    fn from(both: u128) -> Self {
+        Self { process: both as u32, transaction: NonZeroU64::new((both >> u32::BITS) as u64) }
+    }
+}
+
+impl From<Numbers> for u128 {
+    fn from(Numbers { process, transaction }: Numbers) -> Self {
+        Self::from(transaction.map_or(0, NonZeroU64::get)) << u32::BITS | Self::from(process)
+    }
 }
 
 /// How much a statement may leave its session to do. A session runs ahead, and what it has read since would miss that.

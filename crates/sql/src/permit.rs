@@ -12,7 +12,7 @@ use crate::{
     catalog::{Catalog, Id, MAX_CATALOG_BYTES, Relation},
     locks::Mode,
     plan::{Plan, Work},
-    rights::{Allowed, Authority, Demands, Kind, Need, Rights, WHOLE, denied},
+    rights::{Actor, Allowed, Authority, Demands, Kind, Need, Rights, WHOLE, denied},
     sqlite::{Connection, context::Context, failure, layout::CATALOG},
 };
 
@@ -108,9 +108,17 @@ pub fn as_owner<T>(connection: &Connection, object: Id, work: impl FnOnce() -> R
     prepare(connection)?;
     connection.context().check_lender(object)?;
     let owner = connection.context().authority().through(Some(object)).actor.clone();
-    let caller = std::mem::replace(&mut connection.context().actor, owner);
+    as_role(connection, owner, work)
+}
+
+/// The rights must have been [loaded](prepare).
+pub fn as_role<T>(connection: &Connection, role: Actor, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    let caller = std::mem::replace(&mut connection.context().actor, role);
     connection.context().find_users_path();
+    let user_reads = connection.context().running.as_ref().map_or(0, |it| it.user_reads);
     let done = work();
+    // Nothing in that has depended on who the caller is.
+    connection.context().running.iter_mut().for_each(|running| running.user_reads = user_reads);
     connection.context().actor = caller;
     connection.context().find_users_path();
     done

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pages::Image;
 use serde::{Deserialize, Serialize};
+use values::{Level, Notice, Phase, SqlError, SqlState};
 
 use crate::{Answer, Arguments, Effect, Engine, Naming, RunOptions, Statement, Stop};
 
@@ -46,6 +47,26 @@ pub struct Setting {
     pub is_local: bool,
 }
 
+const UNDONE: &str = "stored code has set a new setting, and that was undone";
+
+impl Setting {
+    /// Tells the session of a name that is now empty, and no longer unknown. Only notices go with an error as with an answer.
+    pub(crate) fn notice_of_undone(name: String) -> Notice {
+        let report = SqlError::new(SqlState::NOTICE, UNDONE).with_detail(name).in_phase(Phase::Parse);
+        Notice { level: Level::Debug, report }
+    }
+
+    /// The name in such a notice. RAISE cannot spell its phase.
+    pub fn undone_in(Notice { report, .. }: &Notice) -> Option<&str> {
+        report
+            .details
+            .as_ref()
+            .filter(|it| it.phase == Phase::Parse && report.message == UNDONE)?
+            .detail
+            .as_deref()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Errand {
     pub text: String,
@@ -70,7 +91,7 @@ pub struct LeftOpen {
 
 impl Sequel {
     /// See [`Awaited::Failure`].
-    pub fn failure(&self) -> Option<values::SqlError> {
+    pub fn failure(&self) -> Option<SqlError> {
         postcard::from_bytes(&self.pause.as_ref().filter(|it| it.0 == Awaited::Failure)?.1).ok()
     }
 

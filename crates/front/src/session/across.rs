@@ -120,6 +120,7 @@ impl<B: Backend> Session<'_, B> {
         while ended.is_none() {
             (self.call_has_committed, self.block.statements) = (true, 1);
             (call.statement.now, call.statement.elapsed) = self.start_time();
+            self.introduce_again(&mut call.statement);
             self.set_checkpoint(self.position);
             let resumed = self.resume_call(call).await;
             // It stands in the middle of a message, so nothing else may go back to it.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use sql::{
     Reached, Statement,
-    asking::{Attention, Client, Question, Wants},
+    asking::{Attention, Client, Numbers, Question, Wants},
     scan::{Control, Query, Scanned},
     steering::{Errand, Setting},
 };
@@ -66,8 +66,9 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// Says who sends a statement, if it is likely to ask. A plain request does without, since it can always run again.
-    pub(super) fn introduce(&self, query: &Query, statement: &mut Statement) {
+    pub(super) fn introduce(&mut self, query: &Query, statement: &mut Statement) {
         if self.asked.for_client || query.names.asks_own_process || statement.may_come_to_write() {
+            self.number_transaction();
             let most = MOST_CARRIED_BYTES[usize::from(self.asked.by(query).contains(Wants::SESSION))];
             let whole =
                 self.asked.query.as_ref().filter(|(text, statements)| text.len() * statements <= most);
@@ -82,7 +83,20 @@ impl<B: Backend> Session<'_, B> {
 
     pub(super) fn client(&self, query: Option<Arc<str>>) -> Arc<Client> {
         let application = self.settings.current.application_name().into();
-        Arc::new(Client { process: self.seat.process, address: self.seat.line.address, application, query })
+        let numbers = Numbers { process: self.seat.process, transaction: self.block.number.flatten() };
+        Arc::new(Client { numbers, address: self.seat.line.address, application, query })
+    }
+
+    /// For a procedure that has gone on to its next transaction.
+    pub(super) fn introduce_again(&mut self, statement: &mut Statement) {
+        if let Some(client) = &mut statement.sender.client {
+            self.number_transaction();
+            *client = self.client(client.query.clone());
+        }
+    }
+
+    fn number_transaction(&mut self) {
+        self.block.number.get_or_insert_with(|| self.backend.number_transaction());
     }
 
     /// Gives a statement what its template has asked for before. Returns whether its answer must be awaited.

@@ -429,8 +429,12 @@ impl<B: Backend> Session<'_, B> {
         let least = self.settings.current.get("client_min_messages").unwrap_or_default().to_uppercase();
         let least =
             Level::ALL.into_iter().find(|level| least.starts_with(level.name())).unwrap_or(Level::Info);
-        for Notice { level, report } in notices.iter().filter(|notice| notice.level >= least) {
-            self.replies.error(crate::wire::Severity::Notice(*level), report);
+        for notice in notices {
+            if let Some(name) = sql::steering::Setting::undone_in(notice) {
+                self.settings.keep_name(name);
+            } else if notice.level >= least {
+                self.replies.error(crate::wire::Severity::Notice(notice.level), &notice.report);
+            }
         }
     }
 

@@ -103,6 +103,8 @@ impl<B: Backend> Session<'_, B> {
         statement.sender.may_be_asked &= sql::asking::Wants::LENDERS;
         let (now, received) = (self.now(), statement.now + statement.elapsed);
         (statement.now, statement.elapsed, statement.seed) = (now, received - now, self.front.host.random());
+        self.block.number = None;
+        self.introduce_again(&mut statement);
         // The role may have lost a group since the call began.
         statement.role.clone_from(&self.access.principal);
         let mut reruns = 0..MOST_RERUNS;

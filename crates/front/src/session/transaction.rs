@@ -98,6 +98,8 @@ pub struct Block<T> {
     pub sent_bytes: usize,
     /// The time that those statements have. Any later call may run them all again, so it gets this on top.
     pub sent_time: Allowance,
+    /// What the backend has given it for `txid_current()`, once a statement may ask.
+    pub number: Option<Option<std::num::NonZeroU64>>,
     started: Option<i64>,
     /// When the client's latest messages came, once something has asked.
     pub received: Option<i64>,
@@ -132,6 +134,7 @@ impl<T> Default for Block<T> {
             least_patient: None,
             sent_bytes: 0,
             sent_time: Allowance::default(),
+            number: None,
             started: None,
             received: None,
         }

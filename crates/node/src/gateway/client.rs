@@ -565,6 +565,12 @@ impl Backend for Client {
         Some(Box::new(super::revocations::Marks::of(&self.node.shared)?))
     }
 
+    fn number_transaction(&self) -> Option<std::num::NonZeroU64> {
+        const SINCE_FORMAT: u8 = 13;
+        let next = || self.node.current().numbers.next(self.node.shared.clock.now());
+        (bucket::format::active() >= SINCE_FORMAT).then(next)
+    }
+
     fn guards_past(&self) -> bool {
         const SINCE_FORMAT: u8 = 13;
         bucket::format::active() >= SINCE_FORMAT

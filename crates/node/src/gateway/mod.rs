@@ -7,6 +7,7 @@ mod feed;
 mod flight;
 pub mod interactive;
 mod listener;
+pub mod numbers;
 pub mod pacing;
 pub mod past;
 mod promotion;

@@ -4,7 +4,7 @@
 //! repeat across shards and after a rewind, so neither is stored. The file makes them up instead:
 //! the change counter from image generations, and the schema cookie from schema fingerprints.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use super::{ahead::LookAhead, spill::Spill};
 use crate::{
@@ -70,6 +70,13 @@ struct Writes {
     ends_a_value: bool,
 }
 
+/// An image that its run may return to any number of times. A spill could not be gone back on, so none is made until this is dropped.
+#[derive(Clone)]
+pub struct Mark {
+    image: Image,
+    _share: Arc<()>,
+}
+
 /// What lasts from attach to detach.
 struct Attachment {
     image: Image,
@@ -84,6 +91,8 @@ struct Attachment {
     written: usize,
     /// With so many, it is time to spill.
     spill_at: Option<usize>,
+    /// Each [`Mark`] has a share of it.
+    marks: Option<Arc<()>>,
     failure: Option<ReadFailure>,
     cursor: Cursor,
     trail: Trail,
@@ -135,6 +144,7 @@ impl File {
             writes: Writes::default(),
             written: 0,
             spill_at: Spill::with(|spill| spill.is_for(image).then_some(spill.batch_pages)).flatten(),
+            marks: None,
             failure: None,
             cursor: Cursor::default(),
             trail: Trail::default(),
@@ -157,15 +167,13 @@ impl File {
         }
     }
 
-    /// Nothing spills from now on, since a spill could not be gone back on.
-    pub fn image(&mut self) -> Image {
+    pub fn mark(&mut self) -> Mark {
         let attachment = self.attachment.as_mut().expect("an image is attached");
-        attachment.spill_at = None;
-        attachment.image.clone()
+        Mark { image: attachment.image.clone(), _share: attachment.marks.get_or_insert_default().clone() }
     }
 
     /// Returns whether SQLite must forget the schema that it has loaded.
-    pub fn return_to(&mut self, image: &Image) -> bool {
+    pub fn return_to(&mut self, Mark { image, .. }: &Mark) -> bool {
         assert!(!self.locked, "an image is replaced between transactions");
         let attachment = self.attachment.as_mut().expect("an image is attached");
         if attachment.image.0.generation == image.0.generation {
@@ -347,7 +355,7 @@ impl File {
         }
         draft.version.write(number, page);
         attachment.written += added;
-        if attachment.spill_at.is_some_and(|pages| attachment.written >= pages) {
+        if attachment.spill_at.is_some_and(|pages| attachment.written >= pages) && !attachment.is_marked() {
             attachment.spill(self.cookie)?;
         }
         Ok(attachment.written as isize - written as isize)
@@ -398,6 +406,10 @@ fn whole_page(offset: u64, length: usize) -> Result<PageNumber, Refusal> {
 impl Attachment {
     fn current(&self) -> &Version {
         self.draft.as_ref().map_or(&self.image.0, |draft| &draft.version)
+    }
+
+    fn is_marked(&self) -> bool {
+        self.marks.as_ref().is_some_and(|shares| Arc::strong_count(shares) > 1)
     }
 
     fn page_count(&self) -> u32 {

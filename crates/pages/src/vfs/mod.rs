@@ -18,10 +18,11 @@ mod spill;
 mod temporary;
 
 pub use collation::add_collation;
-pub use file::MAX_WRITTEN_BYTES;
+pub use file::{MAX_WRITTEN_BYTES, Mark};
 pub use prepared::{Prepared, Text};
 use rusqlite::OpenFlags;
 pub use spill::Spill;
+pub use temporary::Spool;
 
 use self::file::File;
 use crate::{Image, Miss, PageError};
@@ -190,15 +191,15 @@ impl Connection {
     }
 
     /// The attached image, with whatever SQLite has committed to it.
-    pub fn image(&self) -> Image {
-        self.with_file(|file| file.image())
+    pub fn mark(&self) -> Mark {
+        self.with_file(File::mark)
     }
 
-    /// Rolls back the open transaction, and goes back to an earlier [`image`](Self::image). Returns whether SQLite must
+    /// Rolls back the open transaction, and goes back to an earlier [`mark`](Self::mark). Returns whether SQLite must
     /// forget the schema that it has loaded.
-    pub fn return_to(&self, image: &Image) -> bool {
+    pub fn return_to(&self, mark: &Mark) -> bool {
         self.end_transaction();
-        self.with_file(|file| file.return_to(image))
+        self.with_file(|file| file.return_to(mark))
     }
 
     /// Says that the open transaction has deleted something that must [leave the bucket](crate::purge).

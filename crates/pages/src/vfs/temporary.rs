@@ -90,3 +90,24 @@ impl Temporary {
         Ok(())
     }
 }
+
+/// Such a file for the engine's own use. Once a call has given `None`, the run fails with the cause.
+pub struct Spool(Temporary);
+
+impl Spool {
+    /// `None` unless this thread's run spills, and the node has a disk that works.
+    pub fn create() -> Option<Self> {
+        Temporary::create().map(Self)
+    }
+
+    /// Returns where they are.
+    pub fn append(&mut self, bytes: &[u8]) -> Option<Range<u64>> {
+        let start = self.0.len();
+        self.0.write(start, bytes).ok().map(|()| start..self.0.len())
+    }
+
+    pub fn read(&self, place: Range<u64>) -> Option<Vec<u8>> {
+        let mut bytes = vec![0; (place.end - place.start) as usize];
+        self.0.read(place.start, &mut bytes).ok().map(|()| bytes)
+    }
+}

@@ -12,6 +12,7 @@ use values::{Result, SqlError, SqlState, Value, fail};
 use super::{
     Inputs, Row, Runner,
     table::{Change, Changer, identity},
+    waiting::Unsettled,
 };
 use crate::{
     catalog::{Action, Catalog, Fill, ForeignKey, Id, Relation, Table},
@@ -19,16 +20,6 @@ use crate::{
     schema::Schema,
     sqlite::{Connection, failure, layout::DEFERRED},
 };
-
-pub enum Unsettled {
-    /// A row that had no parent, or might lose it, for the key at this index, when it was written.
-    Orphan(Arc<Writer>, usize, Row),
-    /// A row that others may refer to, and what became of it.
-    Parent(Arc<Writer>, Row, Option<Row>),
-    /// A row whose key another had, for the deferrable index at this position, when it was written.
-    Duplicate(Arc<Writer>, usize, Row),
-    Triggers(Box<super::trigger::Queued>),
-}
 
 /// What else a transaction notes of a deferrable key.
 #[derive(Clone, Copy, PartialEq)]
@@ -118,7 +109,7 @@ impl Changer<'_> {
             table.children.iter().any(|child| is_respelt(table, &child.key.parent_columns, old, new.as_ref()))
         };
         if let Some(old) = old.as_ref().filter(loses_key) {
-            self.unsettled.push_back(Unsettled::Parent(table.clone(), old.clone(), new.clone()));
+            self.unsettled.push(table, Unsettled::Parent(old.clone(), new.clone()))?;
         }
         for (index, link) in table.parents.iter().enumerate().filter(|(_, link)| !link.key.ignores_child) {
             // Values that are equal in the child's type may differ in the parent's.
@@ -138,7 +129,7 @@ impl Changer<'_> {
             if let Some(new) = moved
                 && (self.may_lose_parents || !self.has_parent(index, link, new)?)
             {
-                self.unsettled.push_back(Unsettled::Orphan(table.clone(), index, new.clone()));
+                self.unsettled.push(table, Unsettled::Orphan(index, new.clone()))?;
             }
         }
         Ok(())
@@ -234,18 +225,18 @@ impl Changer<'_> {
     pub(super) fn keep_foreign_keys(&mut self) -> Result<()> {
         self.may_lose_parents = true;
         self.finish_reading();
-        self.unsettled.extend(self.ending.drain(..));
-        while let Some(unsettled) = self.unsettled.pop_front() {
+        self.unsettled.append(&mut self.ending);
+        while let Some((table, unsettled)) = self.unsettled.pop()? {
             account::spend(1)?;
             match unsettled {
-                Unsettled::Triggers(queued) => self.fire_after(&queued)?,
-                Unsettled::Orphan(table, index, row) => {
+                Unsettled::Triggers(queued) => self.fire_after(&table, &queued)?,
+                Unsettled::Orphan(index, row) => {
                     let link = &table.parents[index];
                     if self.is_broken(link, &row)? && !self.defer(&link.key, &row)? {
                         return Err(self.no_parent(table.id, &link.key, &row));
                     }
                 }
-                Unsettled::Duplicate(table, index, row) => {
+                Unsettled::Duplicate(index, row) => {
                     let unique = &table.uniques[index];
                     if self.is_deferred(unique.index, unique.deferral.deferred)? {
                         self.note_broken(unique.index, &row)?;
@@ -253,7 +244,7 @@ impl Changer<'_> {
                         return Err(error);
                     }
                 }
-                Unsettled::Parent(table, old, new) => {
+                Unsettled::Parent(old, new) => {
                     for referrer in &table.children {
                         if is_respelt(&table, &referrer.key.parent_columns, &old, new.as_ref()) {
                             self.act(referrer, &old, new.as_ref())?;
@@ -370,7 +361,7 @@ impl Changer<'_> {
                     it.before_row(&child, change)?.map_or(Ok(()), |change| it.apply(&child, change))
                 })?;
             }
-            self.unsettled.extend(self.ending.drain(..));
+            self.unsettled.append(&mut self.ending);
         }
         // A default may be the very key that has gone.
         if matches!(action, Action::Cascade | Action::SetNull) {

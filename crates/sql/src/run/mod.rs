@@ -17,9 +17,10 @@ mod route;
 mod table;
 mod transition;
 mod trigger;
+mod waiting;
 mod write;
 
-use std::{collections::VecDeque, ops::ControlFlow};
+use std::ops::ControlFlow;
 
 use account::Metered;
 use pages::heap::may_refuse;
@@ -33,7 +34,7 @@ pub use load::may_build_indexes_last;
 pub use member::MemberRows;
 pub use trigger::fire_truncation;
 
-use self::{foreign::Unsettled, table::Changer};
+use self::table::Changer;
 use crate::{
     Answer, Format, Formats, Piece, Statement,
     folding::{self, Fold},
@@ -421,7 +422,7 @@ fn counted_from_zero(rows: &[u8], columns: &[usize], formats: &Formats) -> Vec<u
 /// What the earlier pieces of a COPY have left for foreign keys to settle, since a row may refer to a later one.
 #[derive(Default)]
 pub struct Carried {
-    unsettled: VecDeque<Unsettled>,
+    unsettled: waiting::Queue,
     /// The pieces so far as one statement, if none of them may see another's rows.
     pieces: Option<Box<Statement>>,
     /// Whether the run has another statement after this one.

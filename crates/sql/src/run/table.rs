@@ -3,7 +3,7 @@
 //! twice must hear of its duplicate key, whatever else is wrong with it by then.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     ops::ControlFlow,
     sync::Arc,
 };
@@ -13,7 +13,8 @@ use values::{Result, SqlError, SqlState, Type, Value};
 
 use super::{
     Inputs, Row, Runner,
-    foreign::{Mark, Unsettled},
+    foreign::Mark,
+    waiting::{Queue, Unsettled, Waiting},
 };
 use crate::{
     Statement,
@@ -45,10 +46,10 @@ pub struct Changer<'a> {
     /// It has a COPY's rows, or says where they are.
     pub statement: Option<&'a Statement>,
     /// What foreign keys still ask for.
-    pub unsettled: VecDeque<Unsettled>,
+    pub unsettled: Queue,
     /// The tables and events whose BEFORE STATEMENT triggers have fired, and the AFTER STATEMENT ones yet to be queued.
     pub begun: Vec<(Id, catalog::trigger::Event)>,
-    pub ending: Vec<Unsettled>,
+    pub ending: Vec<Waiting>,
     pub captures: Vec<super::transition::Capture>,
     /// The deferrable keys whose pending checks it has noted already.
     pub noted: Vec<(Id, Mark)>,
@@ -80,7 +81,7 @@ impl<'a> Changer<'a> {
             runner,
             schema,
             statement: None,
-            unsettled: VecDeque::new(),
+            unsettled: Queue::default(),
             begun: Vec::new(),
             ending: Vec::new(),
             captures: Vec::new(),
@@ -359,7 +360,7 @@ impl<'a> Changer<'a> {
             match self.duplicate(table, unique, old, new)? {
                 None => {}
                 Some(_) if unique.deferral.deferrable => {
-                    self.unsettled.push_back(Unsettled::Duplicate(table.clone(), at, new.clone()))
+                    self.unsettled.push(table, Unsettled::Duplicate(at, new.clone()))?
                 }
                 // An older index may object too.
                 Some(error) => {

@@ -6,12 +6,13 @@ use catalog::{
     Fill, Id, Table,
     trigger::{Event, Moment, Trigger},
 };
+use serde::{Deserialize, Serialize};
 use values::{Result, SqlError, SqlState, Value};
 
 use super::{
     Row,
-    foreign::Unsettled,
     table::{Change, Changer, identity},
+    waiting::{Unsettled, Waiting},
 };
 use crate::{
     plan::{Assignment, Scalar, Then, Write, WriteKind, Writer},
@@ -31,13 +32,13 @@ pub fn decided_by_order() -> SqlError {
 }
 
 /// AFTER triggers that wait for the end of their statement.
+#[derive(Serialize, Deserialize)]
 pub struct Queued {
-    table: Arc<Writer>,
     event: Event,
     /// Their positions among the table's.
     due: Vec<usize>,
     /// The old row and the new. Neither, for a statement.
-    rows: [Option<Row>; 2],
+    pub rows: [Option<Row>; 2],
     capture: Option<usize>,
 }
 
@@ -268,16 +269,18 @@ impl<'a> Changer<'a> {
             self.begun.extend((!self.begun.contains(&(table.id, event))).then_some((table.id, event)));
             if !after.is_empty() {
                 // Of the actions of foreign keys on one table, only the last is followed by these.
-                account::spend(self.unsettled.len() / 4)?;
                 let capture = self.open_capture(table, event);
-                let is_other = |it: &Unsettled| {
+                let is_other = |(own, it): &Waiting| {
                     let Unsettled::Triggers(it) = it else { return true };
-                    (it.table.id, it.event, it.capture, &it.rows) != (table.id, event, capture, &[None, None])
+                    (own.id, it.event, it.capture, &it.rows) != (table.id, event, capture, &[None, None])
                 };
-                self.unsettled.retain(is_other);
+                self.unsettled.retain(is_other)?;
                 self.ending.retain(is_other);
-                let queued = Queued { table: table.clone(), event, due: after, rows: [None, None], capture };
-                self.ending.insert(place.min(self.ending.len()), Unsettled::Triggers(queued.into()));
+                let queued = Queued { event, due: after, rows: [None, None], capture };
+                self.ending.insert(
+                    place.min(self.ending.len()),
+                    (table.clone(), Unsettled::Triggers(queued.into())),
+                );
             }
         }
         Ok(())
@@ -347,16 +350,15 @@ impl<'a> Changer<'a> {
         }
         if !due.is_empty() {
             let (rows, capture) = ([old.cloned(), new.cloned()], self.open_capture(table, event));
-            self.unsettled.push_back(Unsettled::Triggers(
-                Queued { table: table.clone(), event, due, rows, capture }.into(),
-            ));
+            self.unsettled.push(table, Unsettled::Triggers(Queued { event, due, rows, capture }.into()))?;
         }
         Ok(())
     }
 
     pub(super) fn fire_after(
         &mut self,
-        Queued { table, event, due, rows: [old, new], capture }: &Queued,
+        table: &Writer,
+        Queued { event, due, rows: [old, new], capture }: &Queued,
     ) -> Result<()> {
         let firing = self.firing(table, *event, old.as_ref(), new.as_ref());
         for trigger in due.iter().map(|&at| &firing.table.triggers[at]) {

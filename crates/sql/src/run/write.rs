@@ -140,7 +140,7 @@ impl Changer<'_> {
                     }
                     connection.execute_once("ROLLBACK TO rehearsal; RELEASE rehearsal")?;
                     connection.context().owed.rows = captured;
-                    self.unsettled.clear();
+                    self.unsettled = Default::default();
                     self.noted.clear();
                 }
             }

@@ -3,30 +3,26 @@
 //! SQLite's own savepoints would not outlast [`Connection::offer_root`]. So a mark commits what has been written, which is
 //! only to a private image, and keeps that image. No cursor may be open at either call.
 
-use pages::Image;
+pub use pages::Mark;
 use values::Result;
 
 use super::Connection;
-
-/// It may be returned to any number of times. To release it, drop it.
-#[derive(Clone)]
-pub struct Mark(Image);
 
 impl Connection {
     pub fn mark(&self) -> Result<Mark> {
         self.stop_if_doomed()?;
         self.commit()?;
-        let image = self.file.image();
-        self.begin().map(|()| Mark(image))
+        let mark = self.file.mark();
+        self.begin().map(|()| mark)
     }
 
     /// Undoes the rows and SQLite's definitions, and forgets the error that led here. The caller restores the catalog, and
     /// stores again the counters that have been drawn from. It fails if the run must stop, which nothing may catch.
-    pub fn roll_back_to(&self, Mark(image): &Mark) -> Result<()> {
+    pub fn roll_back_to(&self, mark: &Mark) -> Result<()> {
         self.stop_if_doomed()?;
         account::spend(0)?;
         self.check_order()?;
-        if self.file.return_to(image) {
+        if self.file.return_to(mark) {
             self.forget_schema()?;
         }
         self.context().error = None;
@@ -36,7 +32,7 @@ impl Connection {
 
 #[cfg(test)]
 mod tests {
-    use pages::OnMiss;
+    use pages::{Image, OnMiss};
 
     use super::*;
     use crate::{Arguments, Effect, Engine, RunOptions, Statement};

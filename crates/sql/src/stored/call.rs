@@ -20,9 +20,10 @@ use super::{
     prepare::Prepared,
     running::Running,
     search_path::{self, SEARCH_PATH},
+    settings::MOST_SETTINGS,
 };
 use crate::{
-    Answer, Command, Statement, parse,
+    Answer, Command, Reached, Statement, parse,
     plan::Plan,
     rights::Authority,
     run::Row,
@@ -71,8 +72,13 @@ pub fn within(
     });
     let mut context = connection.context();
     context.env.zone = zone;
-    let Running { schema, has_defined, notices, mut overlap, .. } =
+    let Running { schema, has_defined, mut notices, mut overlap, new_names, .. } =
         *context.running.take().expect("it was put there above");
+    if statement.naming.reached == Reached::ByConnection {
+        let kept = || done.iter().flat_map(|it| &it.sequel).flat_map(|it| &it.settings);
+        let undone = new_names.into_iter().filter(|name| kept().all(|it| it.name != *name));
+        notices.extend(undone.take(MOST_SETTINGS).map(Setting::notice_of_undone));
+    }
     if let Err(error) = &mut done {
         overlap.innermost().doubt(context.error.as_mut().unwrap_or(error));
     }

@@ -1,4 +1,7 @@
 //! Cursors. Each holds all of its rows. One that is still open when its statement ends goes to the session.
+//!
+//! In PostgreSQL a cursor has the privileges and policies of the role that opens it, but `current_user` is whoever fetches.
+//! Where that may show, a SECURITY DEFINER function's cursor holds its rows twice: for its owner, and for the statement's sender.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -7,9 +10,14 @@ use serde::{Deserialize, Serialize};
 use syntax::plpgsql::{Motion, Place, Rows, Sql, Typing, Var};
 use values::{Result, SqlError, Type, Value, fail};
 
-use super::frame::Frame;
+use super::{
+    exception::may_catch,
+    frame::{Frame, Outcome},
+    nested,
+};
 use crate::{
     Answer, Column,
+    rights::RoleKey,
     run::{self, Collected, Row},
     sqlite::Connection,
     steering::LeftOpen,
@@ -37,6 +45,42 @@ struct Cursor {
     number: u64,
     /// A FOR loop is going through it.
     is_pinned: bool,
+    /// No cursor of a function that lends rights outlasts a procedure's pause.
+    #[serde(skip)]
+    reader: Reader,
+}
+
+/// Whose rows a cursor has.
+#[derive(Clone, Default)]
+enum Reader {
+    #[default]
+    Anyone,
+    Only(RoleKey),
+    SenderOr(RoleKey),
+    /// Nothing has been fetched, so the sender's may yet take the place of the opener's.
+    Undecided {
+        opener: RoleKey,
+        senders: Result<Arc<[Row]>>,
+    },
+}
+
+impl Cursor {
+    fn pass_to(&mut self, reader: RoleKey, sender: RoleKey) -> Result<()> {
+        match &self.reader {
+            Reader::Anyone => return Ok(()),
+            Reader::SenderOr(opener) if [*opener, sender].contains(&reader) => return Ok(()),
+            Reader::Only(own) | Reader::Undecided { opener: own, .. } if *own == reader => {}
+            Reader::Undecided { senders, .. } if reader == sender => self.rows = senders.clone()?,
+            _ => {
+                return Err(SqlError::unsupported(
+                    "passing a cursor between these roles, when its rows depend on current_user,",
+                    "Fetch all its rows in the function that opens it, or none.",
+                ));
+            }
+        }
+        self.reader = Reader::Only(reader);
+        Ok(())
+    }
 }
 
 impl Cursors {
@@ -50,7 +94,10 @@ impl Cursors {
     }
 
     pub fn leave_to_session(self, connection: &Connection) -> Result<Vec<LeftOpen>> {
-        let left = |(name, Cursor { shape, columns, rows, at, .. })| {
+        let left = |(name, mut cursor): (String, Cursor)| {
+            let sender = connection.context().actor.key();
+            cursor.pass_to(sender, sender)?;
+            let Cursor { shape, columns, rows, at, .. } = cursor;
             let types = Vec::from_iter(shape.fields.iter().map(|field| field.1.ty));
             // A query that its session has run comes with no plan.
             let column = |(name, declared): &(String, Declared)| Column::new(name, declared.ty.oid(), -1);
@@ -95,7 +142,7 @@ impl Frame<'_> {
         drop(context);
         arguments.iter().try_for_each(|&(parameter, value)| self.set(parameter, self.evaluate(value)?))?;
         let outcome = self.query(query, Collected::all())?;
-        let Some(shape) = outcome.shape else {
+        let Some(shape) = outcome.shape.clone() else {
             fail!(INVALID_CURSOR_DEFINITION, "cannot open this query as cursor")
         };
         if outcome.prepared.as_ref().is_some_and(|it| it.plan.writes || it.plan.reads_afresh) {
@@ -105,11 +152,40 @@ impl Frame<'_> {
                 "Use a FOR loop over the query.",
             ));
         }
+        let reader = if is_pinned { Reader::Anyone } else { self.reader_of(&outcome)? };
         let columns = outcome.prepared.and_then(|it| it.plan.columns.clone());
         self.data[cursor] = Datum::of(Type::Text, &*name);
-        let opened = Cursor { shape, columns, rows: outcome.rows.into(), at: 0, number, is_pinned };
+        let opened = Cursor { shape, columns, rows: outcome.rows.into(), at: 0, number, is_pinned, reader };
         self.connection.context().running().cursors.open.insert(name, opened);
         Ok(())
+    }
+
+    fn reader_of(&self, opened: &Outcome) -> Result<Reader> {
+        let connection = self.connection;
+        let (opener, sender) = {
+            let mut context = connection.context();
+            (context.actor.key(), context.running().caller.actor())
+        };
+        let Some(prepared) = opened.prepared.as_ref().filter(|_| opened.depends_on_user) else {
+            return Ok(Reader::Anyone);
+        };
+        if opener == sender.key() {
+            return Ok(Reader::Only(opener));
+        }
+        let (mut rows, told) = (Collected::all(), connection.context().running().notices.len());
+        let plan = (&prepared.plan, prepared.hash_of_text);
+        let read = crate::permit::as_role(connection, sender, || {
+            nested::run(connection, plan, &opened.arguments, &self.transitions, &mut rows)
+        });
+        connection.context().running().notices.truncate(told);
+        let senders = match read {
+            Ok(_) if rows.rows == opened.rows => return Ok(Reader::SenderOr(opener)),
+            Ok(_) => Ok(rows.rows.into()),
+            Err(error) if may_catch(connection, &error) => Err(error),
+            Err(error) => return Err(error),
+        };
+        connection.context().running().is_raising = false;
+        Ok(Reader::Undecided { opener, senders })
     }
 
     fn cursor(&self, cursor: Var) -> Result<(String, Cursor)> {
@@ -144,7 +220,13 @@ impl Frame<'_> {
 
     /// Returns how many rows count as fetched.
     pub(super) fn advance(&mut self, cursor: Var, motion: &Motion, places: &[Place]) -> Result<u64> {
-        let (name, Cursor { shape, rows, at: from, .. }) = self.cursor(cursor)?;
+        let (name, mut found) = self.cursor(cursor)?;
+        if !matches!(found.reader, Reader::Anyone) {
+            let context = &mut *self.connection.context();
+            found.pass_to(context.actor.key(), context.running().caller.actor().key())?;
+            context.running().cursors.open.insert(name.clone(), found.clone());
+        }
+        let Cursor { shape, rows, at: from, .. } = found;
         let end = rows.len() as i64 + 1;
         let number = |sql| match self.value(sql, Type::Int4)? {
             Value::Int(number) => Ok(number),

@@ -21,6 +21,14 @@ fn is_postgres_error(error: &SqlError) -> bool {
         && !matches!(&error.state.0[..2], b"53" | b"54" | b"57" | b"XX")
 }
 
+/// Whether stored code may go on after this error.
+pub(super) fn may_catch(connection: &Connection, error: &SqlError) -> bool {
+    let mut context = connection.context();
+    // What a stopped run has seen says nothing of the data, and nor does an error from a page that is not there.
+    let is_void = context.stop.is_some() || connection.file.is_doomed() || account::spend(0).is_err();
+    !is_void && (context.running().is_raising || is_postgres_error(error))
+}
+
 /// Goes back to a mark, which was made under this schema.
 fn undo(connection: &Connection, mark: Option<Mark>, schema: Arc<Schema>) -> Result<()> {
     let refusal = || {
@@ -104,14 +112,11 @@ impl<'a> Frame<'a> {
         let done = self.statements(&block.body);
         let mut context = connection.context();
         subtransaction.end(context.running());
-        let was_raised = context.running().is_raising;
         let done =
             done.map_err(|error| naming::explain_call(context.catalog.explain(error), &context.naming));
-        // What a stopped run has seen says nothing of the data, and nor does an error from a page that is not there.
-        let is_void = context.stop.is_some() || connection.file.is_doomed() || account::spend(0).is_err();
         drop(context);
         let error = match done {
-            Err(error) if !is_void && (was_raised || is_postgres_error(&error)) => error,
+            Err(error) if may_catch(connection, &error) => error,
             done => return done,
         };
         let handler =

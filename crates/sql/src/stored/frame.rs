@@ -51,6 +51,7 @@ pub struct Outcome {
     /// `None` for an empty statement.
     pub prepared: Option<Arc<Prepared>>,
     pub arguments: Row,
+    pub depends_on_user: bool,
 }
 
 impl<'a> Frame<'a> {
@@ -130,6 +131,13 @@ impl<'a> Frame<'a> {
             return Err(SqlError::new(SqlState::NOT_SUPPORTED, message).with_hint("Declare it VOLATILE."));
         }
         let arguments = prepared.uses.arguments.iter().map(|it| it.read(data)).collect::<Result<Row>>()?;
+        crate::permit::check_inside(self.connection, plan)?;
+        let user_reads = {
+            let mut context = self.connection.context();
+            // That counts for the queries that have called us. This one's policies are settled.
+            context.running().user_reads += u64::from(!plan.demands.row_rules.is_empty());
+            context.running().user_reads
+        };
         let count = nested::run(
             self.connection,
             (plan, prepared.hash_of_text),
@@ -143,6 +151,7 @@ impl<'a> Frame<'a> {
             count,
             prepared: Some(prepared),
             arguments,
+            depends_on_user: self.connection.context().running().user_reads != user_reads,
         })
     }
 

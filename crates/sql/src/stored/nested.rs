@@ -54,7 +54,7 @@ pub fn open(plan: &Plan, schema: &Schema, is_read_to_the_end: bool) -> Open {
     }
 }
 
-/// Returns how many rows it gave or changed.
+/// Returns how many rows it gave or changed. The plan has [passed](crate::permit::check_inside).
 pub fn run(
     connection: &Connection,
     (plan, text): (&Plan, u64),
@@ -64,7 +64,6 @@ pub fn run(
 ) -> Result<u64> {
     const STEPS_PER_STATEMENT: usize = 20;
     account::spend(STEPS_PER_STATEMENT)?;
-    crate::permit::check_inside(connection, plan)?;
     let mut context = connection.context();
     admit(&mut context, plan)?;
     let running = context.running();

@@ -36,12 +36,16 @@ pub struct Running {
     pub settings: Vec<Setting>,
     /// What the SET clauses of the calls under way have set, from the outermost.
     pub clauses: Vec<Setting>,
+    /// The application's settings that it has been the first in its session to set. They are empty once that is undone.
+    pub new_names: Vec<String>,
     /// The path at hand has [forgotten](super::search_path::has_forgotten_order) the place of `pg_temp`.
     pub is_order_unknown: bool,
     /// Those that the session is yet to create or drop.
     pub changed_roles: Vec<String>,
     /// The error that is on its way out came from RAISE.
     pub is_raising: bool,
+    /// How often a result has gone by who `current_user` is.
+    pub user_reads: u64,
     pub trigger_depth: i64,
     pub overlap: Overlap,
     /// How many blocks with handlers are being run.
@@ -70,11 +74,13 @@ impl Running {
             guarded,
             marks,
             stack,
+            user_reads: 0,
             trigger_depth: 0,
             calls: 0,
             is_block: false,
             settings: Vec::new(),
             clauses: Vec::new(),
+            new_names: Vec::new(),
             changed_roles: Vec::new(),
             is_in_block: false,
             steering: Steering::None,

@@ -16,7 +16,7 @@ use crate::{
 };
 
 const MOST_BYTES: usize = 16 << 10;
-const MOST_SETTINGS: usize = 64;
+pub(super) const MOST_SETTINGS: usize = 64;
 
 /// Such as `app.actor`.
 pub fn is_applications_own(name: &str) -> bool {
@@ -153,9 +153,29 @@ impl Context {
             ("search_path", _) => {
                 return syntax::refuse("setting search_path in another database's stored code");
             }
+            (name, _) if is_applications_own(name) => self.note_name(name)?,
             _ => {}
         }
         Ok(())
+    }
+
+    fn note_name(&mut self, name: &str) -> Result<()> {
+        let mut sessions = self.settings.iter().flat_map(|it| it.own.iter().flatten());
+        if sessions.any(|(own, _)| own == name) || self.has_named(name) {
+            return Ok(());
+        }
+        if self.sender.attention == Attention::None {
+            self.ask(Wants::ATTENTION)?;
+        }
+        self.running().new_names.push(name.into());
+        Ok(())
+    }
+
+    /// Whether the statement's stored code has brought this setting into being.
+    pub fn has_named(&self, name: &str) -> bool {
+        let names = self.running.as_ref().map_or(&[][..], |it| &it.new_names);
+        account::charge(names.len());
+        names.iter().any(|own| own.eq_ignore_ascii_case(name))
     }
 
     /// After a definition, the path may have gained or lost a schema.

@@ -10,10 +10,13 @@ use super::{
     Datum,
     functions::{Builtin, define},
 };
-use crate::{asking::Wants, sqlite::context::Context};
+use crate::{
+    asking::{Numbers, Wants},
+    sqlite::context::Context,
+};
 
 pub const BUILTINS: &[Builtin] = &[
-    define("pg_backend_pid", &[], Int4, |context, _| Ok(context.client()?.process.datum())),
+    define("pg_backend_pid", &[], Int4, |context, _| Ok(context.client()?.numbers.process.datum())),
     define("inet_client_addr", &[], Inet, |context, _| match context.client()?.address {
         Some(address) => Inet.parse_text(&address.ip().to_canonical().to_string(), &context.env),
         None => Ok(Value::Null),
@@ -31,20 +34,9 @@ pub const BUILTINS: &[Builtin] = &[
     define("txid_current", &[], Int8, transaction_number),
 ];
 
-/// Nothing counts a cluster's transactions, and no row has an `xmin` to compare this with.
+/// No row has an `xmin` to compare this with. Until its cluster is upgraded, a transaction has no number of its own.
 fn transaction_number(context: &mut Context, _: &[Value]) -> Result<Value> {
-    Ok(number_of(context.env.transaction_time, context.client()?.process).into())
-}
-
-fn number_of(began: i64, process: u32) -> i64 {
-    began << 11 | i64::from(process % 2048)
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    #[should_panic(expected = "two sessions")]
-    fn known_bug_two_transactions_of_one_microsecond_share_a_number() {
-        assert_ne!(super::number_of(1, 7), super::number_of(1, 2055), "two sessions have one number");
-    }
+    let Numbers { process, transaction } = context.client()?.numbers;
+    let made_up = context.env.transaction_time << 11 | i64::from(process % 2048);
+    Ok(transaction.map_or(made_up, |own| own.get() as i64).into())
 }

@@ -156,7 +156,10 @@ pub const BUILTINS: &[Builtin] = &[
         Ok(temporary.into_iter().chain(system).chain(path).collect::<Vec<_>>().datum())
     }),
     define("session_user", &[], Name, |context, _| Ok(context.session_user().into())),
-    define("current_user", &[], Name, |context, _| Ok(context.user().into())),
+    define("current_user", &[], Name, |context, _| {
+        context.running.iter_mut().for_each(|running| running.user_reads += 1);
+        Ok(context.user().into())
+    }),
     define("pg_get_userbyid", &[Oid], Name, |context, role| {
         Ok(role_name(context, id(role))
             .map_or_else(|| format!("unknown (OID={})", id(role)), String::from)
@@ -176,6 +179,7 @@ pub const BUILTINS: &[Builtin] = &[
             .find(|(own, _)| own.eq_ignore_ascii_case(name))
         {
             Some((_, value)) => Ok(value.datum()),
+            None if context.has_named(name) => Ok("".into()),
             None if crate::is_setting(name) => syntax::refuse(format_args!("the setting {name}")),
             None if arguments.get(1).is_some_and(Value::bool) => Ok(Value::Null),
             None => fail!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\""),

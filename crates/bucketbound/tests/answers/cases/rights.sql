@@ -340,3 +340,25 @@ RESET SESSION AUTHORIZATION
 SELECT *, current_user FROM notes ORDER BY id
 DROP TABLE notes, signed
 DROP ROLE tp_ann, tp_bob, tp_staff
+
+## A definer's cursor has its owner's policies, and the current_user of whoever fetches (connected to it)
+CREATE ROLE cu_lender; CREATE ROLE cu_caller; CREATE TABLE t (who text); INSERT INTO t VALUES ('cu_lender'), ('cu_caller'), ('cu_caller')
+GRANT SELECT ON t TO cu_lender; ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON t TO cu_lender USING (who = current_user)
+CREATE FUNCTION lend(c refcursor, query text, skip int = 0) RETURNS refcursor LANGUAGE plpgsql SECURITY DEFINER AS
+  'BEGIN OPEN c FOR EXECUTE query; FOR i IN 1..skip LOOP MOVE c; END LOOP; RETURN c; END'
+CREATE FUNCTION first_of(c refcursor) RETURNS text LANGUAGE plpgsql AS 'DECLARE who text; BEGIN FETCH c INTO who; CLOSE c; RETURN who; END'
+CREATE FUNCTION keep(query text) RETURNS text LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN RETURN first_of(lend('kept', query)); END $$
+CREATE FUNCTION me() RETURNS text STABLE LANGUAGE plpgsql AS 'BEGIN RETURN current_user; END'
+CREATE FUNCTION counted() RETURNS text STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM t); END'
+ALTER FUNCTION lend OWNER TO cu_lender; ALTER FUNCTION keep OWNER TO cu_lender
+SET ROLE cu_caller
+BEGIN; SELECT lend('c', 'SELECT who FROM t'), lend('d', 'SELECT me()'), lend('e', 'VALUES (1), (2)', 1)
+FETCH ALL c
+FETCH ALL d
+FETCH ALL e
+COMMIT
+SELECT first_of(lend('c', 'SELECT who FROM t')), keep('SELECT who FROM t'), keep('SELECT counted()')
+SELECT first_of(lend('c', $$ SELECT has_table_privilege('t', 'select')::text $$))
+SELECT first_of(lend('c', 'SELECT counted()'))
+? SELECT first_of(lend('c', 'SELECT who FROM t', 1))
+RESET ROLE

@@ -17,3 +17,24 @@ SELECT name, seen('app.' || name) FROM unnest('{a,b,c,d,e,f,h,i,never}'::text[])
 DISCARD ALL
 SELECT name, seen('app.' || name) FROM unnest('{a,b,c,d,e,f,h,i,never}'::text[]) name ORDER BY 1
 SELECT seen('app.g')
+
+## So is one that only stored code has set (connected to it)
+CREATE FUNCTION seen(name text) RETURNS text LANGUAGE plpgsql STABLE AS 'BEGIN RETURN current_setting(name, true); END'
+DO $$ BEGIN PERFORM set_config('app.actor', 'ann', false); RAISE 'no'; END $$
+SELECT current_setting('app.actor', true)
+CREATE FUNCTION caught(name text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+  BEGIN PERFORM set_config(name, '1', true); RAISE 'no'; EXCEPTION WHEN OTHERS THEN NULL; END; RETURN current_setting(name); END $$
+SELECT caught('app.a')
+BEGIN; SELECT caught('app.b'); SELECT seen('app.b'); ROLLBACK
+CREATE FUNCTION c() RETURNS text LANGUAGE plpgsql SET app.c = '1' AS $$ BEGIN RETURN seen('app.c'); END $$
+CREATE FUNCTION failing(name text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config(name, '1', true); RAISE 'no'; END $$
+SELECT c(); SELECT current_setting('app.c', true), seen('app.c')
+BEGIN; SAVEPOINT s; SELECT failing('app.d'); SET app.never = '1'
+ROLLBACK TO s; SELECT seen('app.d'); COMMIT
+SELECT caught('app.e'); SELECT failing('app.f'); SELECT caught('app.never')
+CREATE TABLE t (a int); CREATE FUNCTION late() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM caught('app.g'); RETURN NULL; END $$
+CREATE CONSTRAINT TRIGGER late AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION late()
+INSERT INTO t VALUES (1)
+DO $$ BEGIN PERFORM set_config('app.h', '1', false); ROLLBACK; INSERT INTO t VALUES (length(seen('app.h'))); END $$
+TABLE t ORDER BY 1
+SELECT name, seen('app.' || name) FROM unnest('{actor,a,b,c,d,e,f,g,h,never}'::text[]) name ORDER BY 1
