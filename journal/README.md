@@ -213,6 +213,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [An advisory key cannot be taken in both ways](bug-an-advisory-key-is-taken-in-two-ways.md) | open |
 | sessions | [An application's setting is NULL once it is undone](bug-an-undone-setting-was-null.md) | open |
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
+| security | [A supplied verifier can show that its role exists](bug-a-supplied-verifier-shows-its-role.md) | open |
 | security | [DROP ROLE orphans objects, privileges and policies](bug-drop-role-orphaned-objects.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
 | security | [The audit log lost lines if a node died, or nobody read it](bug-the-audit-log-lost-lines.md) | open |
@@ -434,6 +435,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A sequence gave a value twice after a payment aborted](bug-overlay-outlives-its-era.md) | fixed |
 | sql | [A session could not name its own temporary schema, and tripped over those of others](bug-own-temporary-schema-was-a-database.md) | fixed |
 | sql | [Three functions heeded case on citext](bug-patterns-on-citext-heeded-case.md) | fixed |
+| sql | [`pg_dump` failed if a table's name began with a letter beyond ASCII](bug-pg-dump-failed-on-a-name-beyond-ascii.md) | fixed |
 | sql | [Results were described wrongly, and the catalogs gave small wrong answers](bug-results-were-described-wrongly.md) | fixed |
 | sql | [`-3 ^ -2 ^ 3` was grouped from the right](bug-signs-in-a-chain-of-powers.md) | fixed |
 | sql | [Small wrong answers in grouping, defaults, domains and checks](bug-small-wrong-answers-in-queries-and-writes.md) | fixed |
@@ -477,6 +479,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A query committed its first part, and then reported a syntax error](bug-a-syntax-error-came-after-a-commit.md) | fixed |
 | sessions | [A wait for an advisory lock never ended after its node was replaced](bug-a-wait-for-an-advisory-lock-never-ended.md) | fixed |
 | sessions | [The answers of a first run came with 40003](bug-answers-of-a-first-run-came-with-40003.md) | fixed |
+| sessions | [Deferred triggers and resumed procedures saw an earlier session](bug-commit-fired-triggers-in-a-stale-session.md) | fixed |
 | sessions | [COPY reported success and stored other rows than its file held](bug-copy-drops-rows.md) | fixed |
 | sessions | [COPY passed over a header without reading it](bug-copy-passed-over-a-header-unread.md) | fixed |
 | sessions | [One merchant's cursors filled the cache's disk](bug-cursors-filled-the-cache-disk.md) | fixed |
@@ -501,12 +504,15 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [A tenant that had given its memory back could still lose its sessions](bug-a-debtor-paid-twice.md) | fixed |
 | security | [A definer function used its caller's schema](bug-a-definer-used-its-callers-schema.md) | fixed |
 | security | [A definer function's cursor is read as its owner](bug-a-definers-cursor-is-read-as-its-owner.md) | fixed |
+| security | [A disabled role kept its sessions on a node that could not read the roles](bug-a-disabled-role-kept-its-sessions.md) | fixed |
 | security | [A dozen tenants could take a whole pool of memory](bug-a-dozen-tenants-took-a-pool.md) | fixed |
 | security | [A drop that is sent whole can conflict with a cluster's first role](bug-a-drop-conflicts-with-the-first-role.md) | fixed |
 | security | [A merchant could search for a schema with another's fingerprint](bug-a-fingerprint-could-be-forged.md) | fixed |
+| security | [A first role that was rolled back made later grants fail](bug-a-first-role-that-was-rolled-back.md) | fixed |
 | security | [A forged number from a peer overflowed](bug-a-forged-number-overflowed.md) | fixed |
 | security | [A grant of SELECT, INSERT, UPDATE and DELETE let a role drop tables](bug-a-grant-gave-more-than-it-named.md) | fixed |
 | security | [A grant on a mistyped name waited for the next merchant](bug-a-grant-waited-for-the-next-merchant.md) | fixed |
+| security | [A merchant's view or function could lend a superuser's rights](bug-a-merchant-borrowed-a-superusers-rights.md) | fixed |
 | security | [A merchant learnt names that the platform's statement had brought](bug-a-merchant-learnt-the-platforms-names.md) | fixed |
 | security | [A merchant's trigger replaced the platform's cursor](bug-a-merchants-trigger-replaced-the-platforms-cursor.md) | fixed |
 | security | [A role that may read a database could not dump it](bug-a-reader-could-not-dump.md) | fixed |

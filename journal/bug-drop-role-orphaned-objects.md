@@ -14,7 +14,14 @@ A grant on a database is no obstacle, for the same reason.
 
 **Tests.** `answers/cases/owners.sql`, and `front/leaving.rs`.
 
+## Databases that it has no grant on
+
+Asking 40,000 databases would load every one. So `pg_access.mentions` lists those in which a definition has named each role, or was made by it. A merchant's definitions in its own database are left out.
+The row commits first and by itself, so a migration does not become a transaction across databases: `drop_role_looks_into_a_database_that_the_role_has_no_grant_on`.
+
+**Cost.** Such a definition makes a leased read of the roles for each role, and one commit there the first time. It gets 40001 while the roles cannot be read.
+
 ## What is left
 
-A role with no grant on a database, such as a group, can own things there unseen: `known_bug_drop_role_misses_a_database_that_the_role_has_no_grant_on`. So can one whose first privilege commits during the drop.
-Asking 40,000 databases would load every one. The fix to try is a table in `pg_access` of the databases that name each role. Every grant, copy and restore would have to write it, and an upgrade to fill it.
+Nothing is listed for a copy of a database: `known_bug_drop_role_misses_a_copy_of_a_database`. Each copy would have to write the roles, and a drop would then ask every merchant that came from one template.
+Nor is anything listed for an earlier release's definitions. And a role's first privilege can commit during its drop.

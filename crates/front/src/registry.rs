@@ -362,6 +362,12 @@ impl Registry {
         }
     }
 
+    /// All but the administrator's.
+    pub fn end_roles_sessions(&self, message: &str) {
+        let is_roles = |line: &&Arc<Line>| *line.role != *crate::roles::ADMINISTRATOR;
+        self.seated.lock().lines.values().filter(is_roles).for_each(|line| line.end(message));
+    }
+
     pub fn end_merchants_sessions(&self, merchant: &str, message: &str) {
         let seated = self.seated.lock();
         seated

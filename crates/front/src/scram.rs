@@ -137,3 +137,17 @@ impl Verifier {
 fn wrong_password(user: &str) -> SqlError {
     SqlError::new(SqlState::INVALID_PASSWORD, format!("password authentication failed for user \"{user}\""))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic(expected = "no decoy looks like it")]
+    async fn known_bug_a_supplied_verifier_shows_that_its_role_exists() {
+        let decoy = Verifier::decoy(&[0; 32], "nobody");
+        let supplied = Verifier { iterations: 10_000, ..decoy.clone() }.to_text();
+        let stored = Verifier::to_store(&Host::real(), &supplied).ok().and_then(|it| Verifier::parse(&it));
+        assert!(stored.is_none_or(|it| it.iterations == decoy.iterations), "no decoy looks like it");
+    }
+}

@@ -22,7 +22,7 @@ impl Statement {
         *self.template == *FIRING
     }
 
-    /// Brings the settings that hold at COMMIT, for deferred triggers. It is a probe, so it cannot fail. With [`Attention::Last`],
+    /// Brings the session as it is at COMMIT, for deferred triggers. It is a probe, so it cannot fail. With [`Attention::Last`],
     /// the session has yet to hear what the statement before it sets.
     pub fn late_settings(settings: Option<Arc<Settings>>, client: Arc<Client>) -> Self {
         Self { settings, sender: Sender { client: Some(client), ..Sender::default() }, ..Self::probe() }
@@ -37,9 +37,18 @@ impl Settings {
     /// These, with all that a client sets for stored code taken from later ones.
     pub fn changed_to(&self, later: &Self) -> Self {
         let Self {
-            time_zone, date_order, iso_intervals, search_path, own, wants_every_row, temporary, ..
+            user,
+            time_zone,
+            date_order,
+            iso_intervals,
+            search_path,
+            own,
+            wants_every_row,
+            temporary,
+            ..
         } = later.clone();
         Self {
+            user,
             time_zone,
             date_order,
             iso_intervals,
@@ -109,12 +118,12 @@ impl Owed {
         if let Some(deferring) = owed.deferred_by.as_mut().map(Arc::make_mut) {
             let [old, new] = [&deferring.settings, &late.settings].map(|it| it.clone().unwrap_or_default());
             deferring.settings = Some(old.changed_to(&new).into());
-            if let (Some(old), Some(new)) = (&mut deferring.naming.session, &late.naming.session) {
-                old.settings.clone_from(&new.settings);
-            }
+            (deferring.role, deferring.privileges) = (late.role.clone(), late.privileges);
+            (deferring.elapsed, deferring.read_only) = (late.elapsed, late.read_only);
+            deferring.naming.session = late.naming.session.clone().or(deferring.naming.session.take());
             if let (Some(old), Some(new)) = (&mut deferring.sender.client, &late.sender.client) {
-                *old =
-                    Client { application: new.application.clone(), query: old.query.clone(), ..**old }.into();
+                let query = new.query.clone().or_else(|| old.query.clone());
+                *old = Client { application: new.application.clone(), query, ..**old }.into();
             }
         }
         let unheard = previous.filter(|_| late.sender.attention == Attention::Last);

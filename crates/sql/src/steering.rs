@@ -47,23 +47,37 @@ pub struct Setting {
     pub is_local: bool,
 }
 
-const UNDONE: &str = "stored code has set a new setting, and that was undone";
+/// What the engine tells a session, and no client is shown. It travels as a notice, since those go with errors and commits too.
+#[derive(Clone, Copy)]
+pub enum Aside<'a> {
+    /// Stored code has set this new setting, and that was undone. So it is empty, and no longer unknown.
+    Undone(&'a str),
+    /// Triggers may be waiting for COMMIT, and must then [be told](Statement::late_settings) how the session stands.
+    MayDefer,
+}
 
-impl Setting {
-    /// Tells the session of a name that is now empty, and no longer unknown. Only notices go with an error as with an answer.
-    pub(crate) fn notice_of_undone(name: String) -> Notice {
-        let report = SqlError::new(SqlState::NOTICE, UNDONE).with_detail(name).in_phase(Phase::Parse);
-        Notice { level: Level::Debug, report }
+impl<'a> Aside<'a> {
+    const UNDONE: &'static str = "stored code has undone the setting ";
+    const MAY_DEFER: &'static str = "triggers may be deferred";
+
+    pub(crate) fn to_notice(self) -> Notice {
+        let message = match self {
+            Self::Undone(name) => [Self::UNDONE, name].concat(),
+            Self::MayDefer => Self::MAY_DEFER.into(),
+        };
+        Notice {
+            level: Level::Debug,
+            report: SqlError::new(SqlState::NOTICE, message).in_phase(Phase::Parse),
+        }
     }
 
-    /// The name in such a notice. RAISE cannot spell its phase.
-    pub fn undone_in(Notice { report, .. }: &Notice) -> Option<&str> {
-        report
-            .details
-            .as_ref()
-            .filter(|it| it.phase == Phase::Parse && report.message == UNDONE)?
-            .detail
-            .as_deref()
+    pub fn in_notice(Notice { level, report }: &'a Notice) -> Option<Self> {
+        match &*report.message {
+            // RAISE cannot spell that phase.
+            _ if (*level, report.phase()) != (Level::Debug, Phase::Parse) => None,
+            Self::MAY_DEFER => Some(Self::MayDefer),
+            other => other.strip_prefix(Self::UNDONE).map(Self::Undone),
+        }
     }
 }
 

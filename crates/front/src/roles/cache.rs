@@ -290,8 +290,24 @@ impl Roles {
             if !succeeded {
                 // Only a real read ends an outage, since a deposed owner may still give hints.
                 self.wants_read.store(true, SeqCst);
+                self.end_doubtful_sessions(&mut backend, registry).await;
                 self.host.sleep(TICK).await;
             }
+        }
+    }
+
+    /// A mark does not say whose right has gone. So once the copy has lapsed, any role's session may be a disabled one's.
+    async fn end_doubtful_sessions(&self, backend: &mut impl Backend, registry: &Registry) {
+        let has_lapsed = {
+            let state = self.state.lock();
+            state.held.len() > 1 && self.host.now() - state.heard_at >= LONGEST_OUTAGE
+        };
+        if let Some(marks) = backend.revocations().filter(|_| has_lapsed)
+            && self.host.timeout(STALE_AFTER, self.has_every_revocation(&*marks)).await == Some(false)
+        {
+            registry.end_roles_sessions(
+                "terminating connection because the roles have changed, and cannot be read",
+            );
         }
     }
 

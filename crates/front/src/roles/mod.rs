@@ -9,6 +9,7 @@ mod acting;
 mod cache;
 mod grant;
 mod lenders;
+pub mod mentions;
 mod reading;
 pub mod store;
 

@@ -123,12 +123,14 @@ pub async fn list_roles(transaction: &mut impl Transaction, cancel: &Cancel) -> 
     outcome.error.map_or_else(|| Ok(roles.collect()), Err)
 }
 
-/// No answers if there has never been a role.
+/// No answers if there has never been a role, or a row of that table.
 pub async fn ask(backend: &mut impl Backend, reads: Vec<Routed>) -> Result<Vec<Answer>> {
     let outcome = backend.whole(reads, Ending::Commit, &Cancel::default()).await;
     match outcome.error.map(|error| error.state) {
         None => Ok(outcome.answers),
-        Some(SqlState::UNKNOWN_DATABASE | SqlState::UNKNOWN_SCHEMA) => Ok(Vec::new()),
+        Some(SqlState::UNKNOWN_DATABASE | SqlState::UNKNOWN_SCHEMA | SqlState::UNDEFINED_TABLE) => {
+            Ok(Vec::new())
+        }
         Some(_) => fail!(RETRY, "the roles cannot be read just now"),
     }
 }

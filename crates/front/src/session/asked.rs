@@ -109,9 +109,7 @@ impl<B: Backend> Session<'_, B> {
         wants &= statement.sender.may_be_asked;
         statement.sender.may_be_asked -= wants;
         if wants.contains(Wants::SESSION) {
-            let session =
-                statement.naming.session.get_or_insert_with(|| self.session_names(&self.own).into());
-            (session.settings, session.drew) = (self.all_settings(), Some(self.drew.clone()));
+            self.supply_session(statement);
         }
         if wants.contains(Wants::TEMPORARY) && self.sees_schemas() && !statement.read_only {
             self.hold_temporary().boxed().await?;
@@ -120,6 +118,12 @@ impl<B: Backend> Session<'_, B> {
             statement.sender.attention = Attention::Awaited;
         }
         Ok(wants.contains(Wants::ATTENTION))
+    }
+
+    /// See [`Wants::SESSION`].
+    pub(super) fn supply_session(&self, statement: &mut Statement) {
+        let session = statement.naming.session.get_or_insert_with(|| self.session_names(&self.own).into());
+        (session.settings, session.drew) = (self.all_settings(), Some(self.drew.clone()));
     }
 
     /// Runs the pending statements, and then what the last of them has left to do.

@@ -1,12 +1,12 @@
 //! DROP OWNED and DROP ROLE, each of which concerns both the cluster's roles and the inside of databases.
 //!
-//! Only a database knows which roles it names, and DROP ROLE cannot ask 40,000. It asks those that the role has a grant on,
-//! and those that the session is using. Any other treats the role as [dropped](sql::Actor::dropped).
+//! Only a database knows which roles it names, and DROP ROLE cannot ask 40,000. It asks those that have a [mention](mentions) of
+//! the role, those that it has a grant on, and those that the session is using. Any other treats the role as [dropped](sql::Actor::dropped).
 
 use std::{collections::BTreeSet, pin::pin, sync::Arc};
 
 use sql::{
-    Privileges,
+    Privileges, Statement,
     scan::{Query, RoleAction, RoleChange},
 };
 use values::{Result, SqlState};
@@ -14,7 +14,7 @@ use values::{Result, SqlState};
 use super::{Session, pending::Reply};
 use crate::{
     Backend, Reads,
-    roles::{ask_first, store},
+    roles::{ask_first, mentions, store},
 };
 
 impl<B: Backend> Session<'_, B> {
@@ -35,13 +35,37 @@ impl<B: Backend> Session<'_, B> {
         if changes.is_empty() { Ok(()) } else { self.change_roles("DROP OWNED", &changes).await }
     }
 
+    /// Goes before a definition, which may give something to the roles that it names, and to its own.
+    pub(super) async fn mention_roles(
+        &mut self,
+        query: &Query,
+        statement: &Statement,
+        database: &str,
+    ) -> Result<()> {
+        let is_truncation = query.heading().is_some_and(|it| it.starts_with(['t', 'T']));
+        let may_own =
+            !is_truncation && !query.names.makes_temporary && self.access.current().may_be_kept_by(database);
+        let own = statement.role.as_ref().filter(|_| may_own);
+        let named = statement.settings.iter().flat_map(|it| &it.named_roles);
+        for role in named.filter_map(|(_, actor)| actor.as_ref()?.role.as_ref()).chain(own) {
+            if self.block.changes_roles {
+                mentions::adding(&role.name, database)
+                    .into_iter()
+                    .try_for_each(|it| self.defer(it, Reply::Silent))?;
+            } else {
+                mentions::add(&mut self.backend, &role.name, database).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Goes before DROP ROLE, and fails its transaction if a database still names the role.
     pub(super) async fn guard_dependents(&mut self, name: &str) -> Result<()> {
         let is_changed = self.block.changes.iter().any(|it| it.role.as_deref() == Some(name));
         let mut roles = self.read_roles(&[name.into()], is_changed).await?;
         let Some(role) = roles.remove(name).filter(|role| !role.identity.is_empty()) else { return Ok(()) };
         let (defined, dropped) = (self.databases_after("define"), self.databases_after("drop database"));
-        let mut databases = defined.clone();
+        let mut databases = &defined | &mentions::of(&mut self.backend, name).await?;
         databases
             .extend(role.granted().map(Arc::from).chain([self.own.clone(), self.current_database().clone()]));
         for database in databases.difference(&dropped).filter(|database| role.may_be_kept_by(database)) {

@@ -705,6 +705,7 @@ impl<'a, B: Backend> Session<'a, B> {
                 if query.manages_database && !statement.read_only {
                     Box::pin(self.manage_database(&database, query)).await?;
                 } else if query.may_change_schema && !statement.read_only {
+                    self.mention_roles(query, &statement, &database).boxed().await?;
                     self.note_definition(&database, query);
                     // That saves a first try, which would leave gaps in sequences.
                     if query.is_block_that_defines() {

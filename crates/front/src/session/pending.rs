@@ -5,7 +5,12 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use sql::{Answer, Flow, Formats, Statement, asking::Attention, scan::Declaration, steering::Sequel};
+use sql::{
+    Answer, Flow, Formats, Statement,
+    asking::Attention,
+    scan::Declaration,
+    steering::{Aside, Sequel},
+};
 use values::{Level, Notice, Result, SqlError, SqlState, fail};
 
 use super::{
@@ -430,10 +435,11 @@ impl<B: Backend> Session<'_, B> {
         let least =
             Level::ALL.into_iter().find(|level| least.starts_with(level.name())).unwrap_or(Level::Info);
         for notice in notices {
-            if let Some(name) = sql::steering::Setting::undone_in(notice) {
-                self.settings.keep_name(name);
-            } else if notice.level >= least {
-                self.replies.error(crate::wire::Severity::Notice(notice.level), &notice.report);
+            match Aside::in_notice(notice) {
+                Some(Aside::Undone(name)) => self.settings.keep_name(name),
+                Some(Aside::MayDefer) => self.block.may_have_deferred = true,
+                None if notice.level < least => {}
+                None => self.replies.error(crate::wire::Severity::Notice(notice.level), &notice.report),
             }
         }
     }

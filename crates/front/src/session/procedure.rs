@@ -9,7 +9,7 @@ use std::{pin::pin, sync::Arc};
 use pages::Image;
 use sql::{
     Answer,
-    steering::{Resumption, Sequel, Steering},
+    steering::{Aside, Resumption, Sequel, Steering},
 };
 use values::{Notice, Result, SqlError, SqlState, fail};
 
@@ -56,7 +56,9 @@ impl<B: Backend> Session<'_, B> {
             self.call_has_committed = true;
             batch.time.0 =
                 time.limit().map_or(time.0, |limit| limit.saturating_sub(self.front.host.now() - began));
-            outcome = match self.go_on(&mut batch, outcome.answers.swap_remove(0), &mut notices).await {
+            let mut answer = outcome.answers.remove(0);
+            outcome.answers.drain(..).for_each(|of_commit| answer.add_news_of(of_commit));
+            outcome = match self.go_on(&mut batch, answer, &mut notices).await {
                 Ok(next) => self.run_audited(&mut batch, ending, next).await,
                 Err(error) => Outcome { answers: Vec::new(), error: Some(error) },
             };
@@ -85,7 +87,10 @@ impl<B: Backend> Session<'_, B> {
         self.report_changes("committed");
         self.end_checkpoint();
         self.drew.learn(&answer);
-        notices.extend(answer.notices);
+        let (asides, raised): (Vec<_>, Vec<_>) =
+            answer.notices.into_iter().partition(|it| Aside::in_notice(it).is_some());
+        self.tell(&asides);
+        notices.extend(raised);
         if notices.iter().map(Notice::size_in_bytes).sum::<usize>() > MAX_NOTICE_BYTES {
             fail!(LIMIT_EXCEEDED, "a statement's notices may take {} MiB", MAX_NOTICE_BYTES >> 20);
         } else if batch.time.0.is_zero() {
@@ -105,6 +110,9 @@ impl<B: Backend> Session<'_, B> {
         (statement.now, statement.elapsed, statement.seed) = (now, received - now, self.front.host.random());
         self.block.number = None;
         self.introduce_again(&mut statement);
+        if statement.naming.reached == sql::Reached::ByConnection {
+            self.supply_session(&mut statement);
+        }
         // The role may have lost a group since the call began.
         statement.role.clone_from(&self.access.principal);
         let mut reruns = 0..MOST_RERUNS;

@@ -27,6 +27,7 @@ pub struct Savepoint {
     pub newest_portal: PortalId,
     /// How many of the block's changes came before it.
     changes: usize,
+    had_changed_roles: bool,
     /// How many of the transaction's advisory locks did.
     locks: usize,
     /// The backend's, once a statement has run under it.
@@ -114,6 +115,7 @@ impl<B: Backend> Session<'_, B> {
             modes: self.block.modes,
             newest_portal: self.portals.newest(),
             changes: self.block.changes.len(),
+            had_changed_roles: self.block.changes_roles,
             locks: self.locks.count_of_transaction(),
             mark: OnceLock::new(),
             depth,
@@ -164,6 +166,7 @@ impl<B: Backend> Session<'_, B> {
                 .for_each(|transaction| savepoint.undo(savepoint.number, transaction));
         }
         self.block.changes.truncate(savepoint.changes);
+        self.block.changes_roles = savepoint.had_changed_roles;
         self.restore(&savepoint);
         (self.block.status, self.block.savepoint) = (Status::Open, Some(savepoint));
         Ok(())

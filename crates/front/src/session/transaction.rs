@@ -68,6 +68,8 @@ pub struct Block<T> {
     pub queries: usize,
     pub has_written: bool,
     pub written: Vec<Written>,
+    /// One of those has said that it has deferrable triggers.
+    pub may_have_deferred: bool,
     /// It has written while foreign keys were ignored.
     pub has_written_unchecked: bool,
     /// From `postgres`, it has read the catalogs of another database.
@@ -119,6 +121,7 @@ impl<T> Default for Block<T> {
             queries: 0,
             has_written: false,
             written: Vec::new(),
+            may_have_deferred: false,
             has_written_unchecked: false,
             has_read_other_catalogs: false,
             took_temporary_hold: false,

@@ -37,6 +37,20 @@ pub enum Fault {
 pub enum Outage {
     OfTheirOwner,
     CutOff,
+    /// The bucket has the mark of a revoke that it has not read.
+    AfterRevoke,
+}
+
+struct LaterMark;
+
+impl front::Revocations for LaterMark {
+    fn mark(&self, _: u64) -> BoxFuture<'_, ()> {
+        async {}.boxed()
+    }
+
+    fn last_since(&self, generation: u64) -> BoxFuture<'_, u64> {
+        async move { generation + 1 }.boxed()
+    }
 }
 
 #[derive(Default)]
@@ -285,6 +299,10 @@ impl Backend for Databases {
             return Err(SqlError::new(SqlState::RETRY, "injected"));
         }
         Ok((self.1 == Caller::MisledDuties).then_some(0))
+    }
+
+    fn revocations(&self) -> Option<Box<dyn front::Revocations>> {
+        (*self.0.outage.lock() == Some(Outage::AfterRevoke)).then(|| Box::new(LaterMark) as _)
     }
 
     fn is_in_touch(&self) -> bool {

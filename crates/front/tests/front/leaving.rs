@@ -67,9 +67,42 @@ async fn a_merchant_cannot_keep_its_role_from_being_dropped() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "2BP01")]
-async fn known_bug_drop_role_misses_a_database_that_the_role_has_no_grant_on() {
-    let (_server, administrator) = platform().await;
-    administrator.batch_execute("CREATE ROLE staff; ALTER TABLE mine.t OWNER TO staff").await.unwrap();
-    assert_eq!(ask(&administrator, "DROP ROLE staff").await, "2BP01");
+async fn drop_role_looks_into_a_database_that_the_role_has_no_grant_on() {
+    for steps in [
+        &["CREATE ROLE staff; ALTER TABLE mine.t OWNER TO staff"][..],
+        &["CREATE ROLE staff", "GRANT SELECT ON mine.t TO staff"],
+        &["CREATE ROLE staff", "BEGIN", "CREATE POLICY p ON mine.t TO staff USING (true)", "COMMIT"],
+        &[
+            "CREATE ROLE staff; GRANT ALL ON ALL DATABASES TO staff",
+            "SET ROLE staff",
+            "CREATE VIEW mine.v AS SELECT 1",
+            "RESET ROLE",
+        ],
+    ] {
+        let (_server, administrator) = platform().await;
+        for step in steps {
+            administrator.batch_execute(step).await.unwrap();
+        }
+        assert_eq!(ask(&administrator, "DROP ROLE staff").await, "2BP01", "{steps:?}");
+        assert_eq!(ask(&administrator, "DROP DATABASE mine").await, "");
+        assert_eq!(
+            ask(&administrator, "DROP ROLE staff; SELECT count(*) FROM pg_access.mentions").await,
+            "0"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_role_that_was_rolled_back_is_a_missing_owner_like_any_other() {
+    let server = crate::Server::new(Default::default());
+    let administrator = log_in(&server, "postgres", "", "postgres").await.unwrap();
+    let set_up = "CREATE TABLE t AS SELECT 1 AS a; CREATE VIEW v AS TABLE t";
+    administrator.batch_execute(set_up).await.unwrap();
+    // The first time, there has never been a role.
+    for role in ["first", "second"] {
+        let give = "BEGIN; SAVEPOINT s; CREATE ROLE gone; ROLLBACK TO s; ALTER VIEW v OWNER TO gone; COMMIT";
+        assert_eq!(ask(&administrator, give).await, "");
+        assert_eq!(ask(&administrator, &format!("CREATE ROLE {role}")).await, "");
+        assert_eq!(ask(&administrator, "TABLE v").await, "1");
+    }
 }

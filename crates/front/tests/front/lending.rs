@@ -223,3 +223,26 @@ async fn grants_that_changed_nothing_in_the_first_release_are_taken() {
     expect(&administrator, &cases).await;
     expect(&clerk, &[("TABLE t", "42501"), ("SELECT nextval('ids')", "42501")]).await;
 }
+
+#[tokio::test]
+async fn a_merchant_cannot_have_its_code_lend_a_superusers_rights() {
+    let (server, administrator) = shop().await;
+    let set_up = "CREATE USER deploy SUPERUSER; CREATE VIEW mine.u AS SELECT 1 AS a; CREATE VIEW mine.w AS SELECT 1 AS a;
+        ALTER VIEW mine.w OWNER TO deploy";
+    administrator.batch_execute(set_up).await.unwrap();
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    let owners = "SELECT DISTINCT viewowner FROM pg_views WHERE viewname IN ('u', 'w')";
+    let cases = [
+        ("CREATE OR REPLACE VIEW u AS SELECT 2 AS a; CREATE OR REPLACE VIEW w AS SELECT 2 AS a", ""),
+        (owners, "merchant"),
+        (
+            "CREATE FUNCTION who() RETURNS text LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN RETURN current_user; END'",
+            "",
+        ),
+        ("ALTER FUNCTION who OWNER TO postgres; SELECT who()", "merchant"),
+        ("ALTER VIEW u OWNER TO postgres; ALTER TABLE w OWNER TO pg_database_owner", ""),
+        ("REASSIGN OWNED BY merchant TO postgres", "42501"),
+        (owners, "merchant"),
+    ];
+    expect(&merchant, &cases).await;
+}

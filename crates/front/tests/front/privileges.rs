@@ -161,7 +161,7 @@ async fn a_role_that_may_only_connect_has_what_is_granted_inside() {
         assert_eq!(ask(&outside, statement).await, expected, "{statement}");
     }
 
-    let again = "REVOKE ALL ON DATABASE mine FROM clerk; DROP ROLE clerk;
+    let again = "GRANT ALL ON DATABASE mine TO clerk; DROP ROLE clerk;
         CREATE USER clerk PASSWORD 'x'; GRANT CONNECT ON DATABASE mine TO clerk";
     administrator.batch_execute(again).await.unwrap();
     let namesake = log_in(&server, "clerk", "x", "mine").await.unwrap();
@@ -272,7 +272,7 @@ async fn grants_that_were_stored_without_a_list_of_privileges_still_hold() {
 #[tokio::test]
 async fn no_catalog_gives_a_dropped_roles_name() {
     let (server, administrator) = shop().await;
-    let set_up = "CREATE ROLE gone; GRANT SELECT ON mine.t TO gone; ALTER TABLE mine.keyed OWNER TO gone;
+    let set_up = "CREATE ROLE gone; GRANT ALL ON DATABASE mine TO gone; GRANT SELECT ON mine.t TO gone; ALTER TABLE mine.keyed OWNER TO gone;
         CREATE POLICY own ON mine.t TO gone USING (true)";
     administrator.batch_execute(set_up).await.unwrap();
     administrator.batch_execute("DROP ROLE gone; CREATE ROLE gone").await.unwrap();

@@ -180,6 +180,20 @@ async fn cached_rights_outlast_an_outage_but_not_a_cut() {
 }
 
 #[tokio::test]
+async fn a_node_that_cannot_read_a_revoke_ends_its_roles_sessions() {
+    let (server, administrator) = platform().await;
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    server.databases.lose_roles(crate::databases::Outage::AfterRevoke);
+    let began = std::time::Instant::now();
+    while !merchant.is_closed() {
+        assert!(began.elapsed() < Duration::from_secs(60), "the session has stayed");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert!(began.elapsed() > Duration::from_secs(15), "a takeover must end no session");
+    assert_eq!(ask(&administrator, "SELECT count(*) FROM mine.t").await, "0");
+}
+
+#[tokio::test]
 async fn grants_go_with_their_database() {
     let (server, administrator) = platform().await;
     let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();

@@ -199,6 +199,11 @@ impl Binder<'_> {
             Expr::BinaryOp { left: _, op: op @ (BinaryOperator::And | BinaryOperator::Or), right: _ } => {
                 self.connective(op, expr)
             }
+            Expr::BinaryOp { left, op: op @ (BinaryOperator::Eq | BinaryOperator::NotEq), right }
+                if is_element_of_column(left) && matches!(**right, Expr::Value(_)) =>
+            {
+                self.equate_element(left, op, right)
+            }
             Expr::BinaryOp { left, op, right } => self.infix(left, &self.operator_name(op)?, right),
             Expr::IsNull(operand) => self.null_test(operand, "IS"),
             Expr::IsNotNull(operand) => self.null_test(operand, "IS NOT"),
@@ -251,6 +256,16 @@ impl Binder<'_> {
             },
             other => Ok(other.to_string()),
         }
+    }
+
+    /// As in pg_dump's `typname[0] = '_'`, which must work for a byte that a "char" cannot hold here.
+    #[inline(never)]
+    fn equate_element(&mut self, left: &Expr, operator: &BinaryOperator, right: &Expr) -> Result<Typed> {
+        let operator = self.operator_name(operator)?;
+        self.equates_element = true;
+        let equated = self.infix(left, &operator, right);
+        self.equates_element = false;
+        equated
     }
 
     fn connective(&mut self, operator: &BinaryOperator, mut expr: &Expr) -> Result<Typed> {
@@ -413,7 +428,8 @@ impl Binder<'_> {
             ty if ty.is_array() => {}
             Type::Name if let Subscript::Index { index } = subscript => {
                 let index = self.expression(index)?;
-                return self.builtin("pg_name_byte", vec![array, index]);
+                let function = if self.equates_element { "pg_name_byte_to_equate" } else { "pg_name_byte" };
+                return self.builtin(function, vec![array, index]);
             }
             Type::Hstore if let Subscript::Index { index } = subscript => {
                 let key =
@@ -615,4 +631,14 @@ fn first_output(mut body: &ast::SetExpr) -> Option<String> {
             _ => return None,
         }
     }
+}
+
+/// Such as `t.a[0]`.
+fn is_element_of_column(expr: &Expr) -> bool {
+    let Expr::CompoundFieldAccess { root, access_chain } = expr else { return false };
+    let ([last] | [AccessExpr::Dot(Expr::Identifier(_)), last]) = &access_chain[..] else { return false };
+    matches!(
+        (&**root, last),
+        (Expr::Identifier(_), AccessExpr::Subscript(Subscript::Index { index: Expr::Value(_) }))
+    )
 }

@@ -364,6 +364,8 @@ pub struct Binder<'a> {
     unsettled: Vec<(String, Type)>,
     sets_sequence: bool,
     takes_oid: bool,
+    /// The element that is being bound is only tested for equality with a constant.
+    equates_element: bool,
     /// How many times a table of the catalogs has been named.
     catalog_reads: usize,
     hidden_catalogs: HiddenCatalogs,
@@ -470,6 +472,7 @@ impl<'a> Binder<'a> {
             table_locks: Vec::new(),
             reads_in_zone: false,
             unsettled: Vec::new(),
+            equates_element: false,
             sets_sequence: false,
             takes_oid: false,
             catalog_reads: 0,

@@ -37,6 +37,13 @@ impl Definer<'_> {
         };
         self.check_is_member(&owner)?;
         self.check_may_give(object, &owner)?;
+        if self.would_borrow(object, &owner) {
+            // Most dumps say this, and a merchant may restore its own.
+            let message =
+                format!("must be member of role \"{}\", so the owner stays as it was", owner.name());
+            self.notice = Some(SqlError::new(SqlState(*b"01000"), message));
+            return Ok(());
+        }
         let sequences =
             self.catalog.sequences.iter().filter(|it| it.owner.is_some_and(|of| of.relation == object));
         sequences.map(|it| it.id).chain([object]).for_each(|id| self.rights.set_owner(id, &owner));
@@ -72,6 +79,20 @@ impl Definer<'_> {
         }
     }
 
+    /// Whether that role has rights which no grant on the database could give to this one.
+    fn is_outranked_by(&self, other: &Actor) -> bool {
+        !self.actor.is_superuser()
+            && !self.actor.answers_to(other.key())
+            && (other.is_superuser() || other.bypasses_row_security() && !self.actor.bypasses_row_security())
+    }
+
+    /// Whether this role's code would come to run with such rights, if it gave the object away.
+    fn would_borrow(&self, object: Id, heir: &Actor) -> bool {
+        self.is_outranked_by(heir)
+            && self.rights.owner(object).key() != heir.key()
+            && Rights::lending(&self.catalog).any(|id| id == object)
+    }
+
     /// Whether that role's view would show this one rows that FORCE ROW LEVEL SECURITY hides from it.
     fn gains_rows_from(&self, lender: &Actor) -> bool {
         lender.bypasses_row_security()
@@ -92,6 +113,9 @@ impl Definer<'_> {
             Vec::from_iter(self.rights.owners.iter().filter(|it| roles.contains(it.1)).map(|it| *it.0));
         if let Some(heir) = heir.map(|role| self.role(role)).transpose()? {
             owned.iter().try_for_each(|&id| self.check_may_give(id, &heir))?;
+            if owned.iter().any(|&id| self.would_borrow(id, &heir)) {
+                fail!(INSUFFICIENT_PRIVILEGE, "permission denied to reassign objects");
+            }
             owned.into_iter().for_each(|id| self.rights.set_owner(id, &heir));
             return Ok(());
         } else if !owned.is_empty() {
@@ -186,10 +210,9 @@ impl Definer<'_> {
             || self.actor.role.as_ref().is_some_and(|it| it.is_superuser) && !is_temporary()
     }
 
-    /// For a view or a function that is new, or has just come to lend its owner's rights.
+    /// For a view or a function that is new, has been replaced, or has just come to lend its owner's rights.
     pub(super) fn lend_own_rights(&mut self, object: Id) {
-        let is_from_above = self.rights.owner(object).is_superuser() && !self.actor.is_superuser();
-        if self.actor.role.is_some() && (is_from_above || !self.rights.owners.contains_key(&object)) {
+        if self.actor.role.is_some() && !self.rights.owners.contains_key(&object) {
             self.rights.set_owner(object, &self.actor);
         }
         self.lend_no_more_than_own(object);
@@ -197,7 +220,7 @@ impl Definer<'_> {
 
     /// For one that has been changed.
     pub(super) fn lend_no_more_than_own(&mut self, object: Id) {
-        if self.gains_rows_from(self.rights.owner(object)) {
+        if self.is_outranked_by(self.rights.owner(object)) {
             self.rights.set_owner(object, &self.actor);
         }
     }

@@ -29,7 +29,7 @@ use crate::{
     run::Row,
     schema::Schema,
     sqlite::{Connection, context::Context},
-    steering::{Sequel, Setting, Steering},
+    steering::{Aside, Sequel, Setting, Steering},
     variables::{Datum, Variables},
 };
 
@@ -77,7 +77,14 @@ pub fn within(
     if statement.naming.reached == Reached::ByConnection {
         let kept = || done.iter().flat_map(|it| &it.sequel).flat_map(|it| &it.settings);
         let undone = new_names.into_iter().filter(|name| kept().all(|it| it.name != *name));
-        notices.extend(undone.take(MOST_SETTINGS).map(Setting::notice_of_undone));
+        notices.extend(undone.take(MOST_SETTINGS).map(|name| Aside::Undone(&name).to_notice()));
+    }
+    // It does not depend on the rows, so that a replay says the same.
+    if schema.has_deferrable_triggers
+        && matches!(statement.steering, Steering::InBlock)
+        && statement.may_come_to_write()
+    {
+        notices.push(Aside::MayDefer.to_notice());
     }
     if let Err(error) = &mut done {
         overlap.innermost().doubt(context.error.as_mut().unwrap_or(error));

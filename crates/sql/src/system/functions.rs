@@ -316,11 +316,11 @@ Ok(describer.constraint(id(arguments)).or_else(|| super::objects::domain_constra
     })
     .of_relation(),
     // A `name` can be subscripted as an array of bytes, from 0.
-    define("pg_name_byte", &[Name, Int4], Char, |_, it| match it[0].text().as_bytes().get(it[1].int() as usize) {
-        Some(0x80..) => syntax::refuse("a byte of a name beyond ASCII"),
-        Some(&byte) => Ok(char::from(byte).to_string().into()),
-        None => Ok((0..64).contains(&it[1].int()).then_some("").datum()),
+    define("pg_name_byte", &[Name, Int4], Char, |_, it| match byte_of_name(it) {
+        Value::Text(byte) if !byte.is_ascii() => syntax::refuse("a byte of a name beyond ASCII"),
+        byte => Ok(byte),
     }),
+    define("pg_name_byte_to_equate", &[Name, Int4], Char, |_, it| Ok(byte_of_name(it))),
     define("_pg_char_max_length", &[Oid, Int4], Int4, |_, it| {
         let has_length = matches!(Type::from_oid(id(it)), Some(Type::Varchar | Type::Bpchar)) && it[1].int() >= 0;
         Ok(has_length.then(|| it[1].int() - 4).into())
@@ -497,4 +497,11 @@ fn comment(context: &Context, catalog: Option<&str>, object: Id, column: usize) 
     let found =
         comments.find(|it| (it.1, it.2) == (object, column) && catalog.is_none_or(|catalog| catalog == it.0));
     found.map(|it| it.3).datum()
+}
+
+fn byte_of_name(arguments: &[Value]) -> Value {
+    match arguments[0].text().as_bytes().get(arguments[1].int() as usize) {
+        Some(&byte) => char::from(byte).to_string().into(),
+        None => (0..64).contains(&arguments[1].int()).then_some("").datum(),
+    }
 }

@@ -207,6 +207,7 @@ SELECT upper(n), upper(t), upper(n::text), upper(t::name), upper(n || t), upper(
 SELECT n ILIKE 'Éa', n ILIKE 'éa', n NOT ILIKE 'É%', t ILIKE 'Éa', t ILIKE 'É%'::name, upper(coalesce(t, n)) FROM "Été"
 SELECT upper(min(n)), upper(nullif(min(t) || 'x', min(n))) FROM "Été"
 SELECT lower(relname), relname ILIKE 'é%' FROM pg_class WHERE oid = '"Été"'::regclass
+SELECT typname[0] = '_' AND typelem != 0, t.typname[1] <> '_' FROM pg_type t WHERE typname LIKE '%Été' ORDER BY typname
 CREATE TABLE copied AS SELECT n, n::text AS t FROM "Été"
 SELECT upper(n), upper(t) FROM copied
 

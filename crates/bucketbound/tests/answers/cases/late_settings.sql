@@ -46,3 +46,31 @@ COMMIT
 BEGIN; INSERT INTO t VALUES (6); SET LOCAL app.actor = 'eve'; SELECT act('fay'); COMMIT
 BEGIN; INSERT INTO t VALUES (7); SET LOCAL app.actor = 'gus'; SELECT count(*) FROM t; COMMIT
 SELECT * FROM log ORDER BY n
+
+## A deferred trigger sees the role, the draws and the mode of its COMMIT (connected to it)
+CREATE ROLE lt_clerk; CREATE SEQUENCE q; CREATE TABLE t (n int, asked text); CREATE TABLE log (n int, seen text); GRANT ALL ON t, log TO lt_clerk
+CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('INSERT INTO log VALUES (%s, %s)', NEW.n, NEW.asked); RETURN NULL; END $$
+CREATE CONSTRAINT TRIGGER f AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION f()
+BEGIN; SET ROLE lt_clerk; INSERT INTO t VALUES (1, 'current_user'); RESET ROLE; COMMIT
+BEGIN; INSERT INTO t VALUES (2, 'current_user'); SET LOCAL ROLE lt_clerk; COMMIT
+BEGIN; INSERT INTO t VALUES (3, 'nextval(''q'')'); SET LOCAL ROLE lt_clerk; COMMIT
+INSERT INTO t VALUES (4, 'current_user'); SET ROLE lt_clerk
+RESET ROLE
+BEGIN; SELECT nextval('q'); INSERT INTO t VALUES (4 + currval('q'), 'currval(''q'')'); SELECT nextval('q'); COMMIT
+BEGIN; INSERT INTO t VALUES (6, 'lastval()'), (7, 'statement_timestamp() > now()'), (8, 'current_query()')
+SELECT nextval('q')
+COMMIT
+BEGIN; INSERT INTO t VALUES (9, '1'); SET TRANSACTION READ ONLY; COMMIT
+TABLE log ORDER BY 1
+
+## A procedure keeps its session across a COMMIT (connected to it)
+CREATE SEQUENCE q; CREATE TABLE t (n int, seen text)
+CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE WARNING 'drew %', nextval('q'); RETURN NULL; END $$
+CREATE CONSTRAINT TRIGGER f AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.n = 3) EXECUTE FUNCTION f()
+CREATE PROCEDURE p(n int) LANGUAGE plpgsql AS $$ BEGIN IF n = 2 THEN PERFORM currval('q'); END IF;
+  INSERT INTO t VALUES (n, nextval('q')); COMMIT; INSERT INTO t VALUES (-n, currval('q') || current_setting('DateStyle')); END $$
+CALL p(1)
+CALL p(2)
+SELECT pg_advisory_lock(1)
+CALL p(3)
+TABLE t ORDER BY 1

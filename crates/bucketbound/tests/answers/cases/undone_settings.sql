@@ -29,7 +29,8 @@ BEGIN; SELECT caught('app.b'); SELECT seen('app.b'); ROLLBACK
 CREATE FUNCTION c() RETURNS text LANGUAGE plpgsql SET app.c = '1' AS $$ BEGIN RETURN seen('app.c'); END $$
 CREATE FUNCTION failing(name text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config(name, '1', true); RAISE 'no'; END $$
 SELECT c(); SELECT current_setting('app.c', true), seen('app.c')
-BEGIN; SAVEPOINT s; SELECT failing('app.d'); SET app.never = '1'
+BEGIN; SAVEPOINT s
+SELECT failing('app.d')
 ROLLBACK TO s; SELECT seen('app.d'); COMMIT
 SELECT caught('app.e'); SELECT failing('app.f'); SELECT caught('app.never')
 CREATE TABLE t (a int); CREATE FUNCTION late() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM caught('app.g'); RETURN NULL; END $$
