@@ -12,6 +12,7 @@ use sql::{
     Arguments, Statement,
     scan::{Control, Placement, Query, Scanned, Scanner},
 };
+use syntax::{cursor::Cursor, lexer::Lexer};
 use values::SqlError;
 
 use super::script::{self, Script};
@@ -159,6 +160,11 @@ impl File {
 
 fn check_query(query: &Query, runs_alone: bool) -> Result<()> {
     ensure!(!query.manages_database, "a file cannot create, alter or drop a database");
+    let tokens = Lexer::new(&query.template).all().map_err(explain)?;
+    ensure!(
+        !Cursor::new(&query.template, &tokens).eat("drop owned"),
+        "DROP OWNED revokes grants on every database. Run it by itself"
+    );
     if let Some(database) = &query.names.qualifier {
         bail!("it names the database \"{database}\", but a file runs in each database alone");
     }
@@ -198,6 +204,7 @@ mod tests {
             ("UPDATE m2.public.t SET a = 1", "names the database \"m2\""),
             ("PREPARE p AS DELETE FROM m2.public.t; EXECUTE p", "names the database \"m2\""),
             ("DROP DATABASE m2", "drop a database"),
+            ("drop /* it all */ owned by mill", "on every database"),
             ("CREATE USER mill", "whole cluster"),
             ("CREATE INDEX CONCURRENTLY ON t (a)", "Leave out CONCURRENTLY"),
             ("COPY t FROM STDIN", "Use INSERT"),

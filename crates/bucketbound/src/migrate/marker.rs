@@ -1,10 +1,24 @@
 //! The comments that divide a migration from its undoing: each tool's own, and those that only look like one.
 
 /// Words that may stand beside Up or Down in a heading.
-const FILLERS: [&str; 9] =
-    ["goose", "migrate", "micrate", "migration", "migrations", "name", "script", "section", "sql"];
+const FILLERS: [&str; 12] = [
+    "begin",
+    "start",
+    "to",
+    "goose",
+    "migrate",
+    "micrate",
+    "migration",
+    "migrations",
+    "name",
+    "script",
+    "section",
+    "sql",
+];
 const UP: [&str; 4] = ["up", "ups", "upgrade", "forward"];
 const DOWN: [&str; 8] = ["down", "downs", "downgrade", "rollback", "undo", "revert", "backward", "reverse"];
+/// What else may follow `+goose` or its like.
+const ANNOTATIONS: [&str; 4] = ["statementbegin", "statementend", "no", "envsub"];
 /// What a heading may be drawn with.
 const RULES: [char; 6] = ['-', '=', '*', '#', ' ', '\t'];
 
@@ -43,7 +57,7 @@ pub struct Marker {
     pub is_signed: bool,
     /// It goes on to say something, as in `-- Down: drop it again`.
     pub has_title: bool,
-    /// It only begins with such a word, as `-- Undo changes` and `-- Down payments` do.
+    /// It only has such a word, as `-- Undo changes` and `-- Round down` do.
     pub is_faint: bool,
 }
 
@@ -54,7 +68,7 @@ impl Marker {
             half,
             tool: Some(tool),
             is_signed: tool < Tool::NodePgMigrate,
-            has_title: false,
+            has_title: tool == Tool::NodePgMigrate && words(comment).count() > 2,
             is_faint: false,
         };
         exact(comment, follows_statements).map(marker).or_else(|| lookalike(comment))
@@ -91,13 +105,26 @@ fn exact(comment: &str, follows_statements: bool) -> Option<(Tool, Half)> {
     })
 }
 
+fn words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty())
+}
+
+/// Whether it speaks to a tool, in words that may begin an undoing. Play finds its marker anywhere in a line.
+fn is_garbled(heading: &str) -> bool {
+    match Vec::from_iter(heading.split_whitespace())[..] {
+        ["+goose" | "+migrate" | "+micrate", word, ..] => !ANNOTATIONS.contains(&word),
+        [word] if word.strip_prefix("migrate:").is_some_and(|rest| !rest.is_empty()) => true,
+        _ => heading.contains("!downs"),
+    }
+}
+
 fn lookalike(comment: &str) -> Option<Marker> {
     let heading = &*comment.trim_matches(RULES).trim().replace("roll back", "rollback");
-    let words = |text| str::split(text, |it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty());
     let half = |word| UP.contains(&word).then_some(Half::Up).or(DOWN.contains(&word).then_some(Half::Down));
     let is_signed =
         heading.starts_with(['+', '!', '@']) || ["migrate:", "//"].iter().any(|it| heading.starts_with(it));
-    if is_signed && let Some(half) = words(heading).take(2).find_map(half) {
+    let signed = words(heading).take(2).find_map(half).filter(|_| is_signed);
+    if let Some(half) = signed.or(is_garbled(heading).then_some(Half::Down)) {
         return Some(Marker { half, tool: None, is_signed, has_title: false, is_faint: false });
     }
     let says_only = |text| {
@@ -116,13 +143,13 @@ fn lookalike(comment: &str) -> Option<Marker> {
         says_only(&heading[..ends.min()?])
     };
     let (clear, first_words) = (whole.or_else(before_title), Vec::from_iter(words(heading).take(2)));
-    let faint = first_words.first().copied().and_then(half).filter(|it| *it == Half::Down);
+    let faint = words(heading).filter_map(half).find(|it| *it == Half::Down);
     let is_faint = clear.is_none() && !matches!(first_words[..], ["down", "migration" | "migrations"]);
     Some(Marker {
         half: clear.or(faint)?,
         tool: None,
         is_signed: false,
-        has_title: whole.is_none(),
+        has_title: whole.is_none() || heading.starts_with("to "),
         is_faint,
     })
 }

@@ -76,6 +76,12 @@ impl Script {
                         );
                     } else if marker.half == Half::Down && half == Some(Half::Down) && has_left_out {
                         return refuse(text, place, "an earlier comment has begun the undoing already");
+                    } else if marker.half == Half::Down
+                        && marker.has_title
+                        && has_run
+                        && has_statements(&text[place.end..end_of_half()])
+                    {
+                        return refuse(text, place, "it may begin the undoing, or only say where that is");
                     } else if *interrupts && !begins_a_statement(&text[place.end..end_of_half()]) {
                         return refuse(text, place, "it is in the middle of a statement");
                     }
@@ -84,7 +90,7 @@ impl Script {
                     }
                     (half, doubt, has_left_out) = (Some(marker.half), None, false);
                 }
-                Some(marker) if !is_prose(marker, directive, half, has_run, later) => {
+                Some(marker) if !is_prose(marker, (text, directive), half, has_run, later) => {
                     doubt = doubt.or(Some(place))
                 }
                 _ => {}
@@ -122,7 +128,13 @@ impl Script {
 }
 
 /// Whether something that is no marker of the file's form can safely be taken for an ordinary comment.
-fn is_prose(marker: Marker, at: &Directive, half: Option<Half>, has_run: bool, later: &[Directive]) -> bool {
+fn is_prose(
+    marker: Marker,
+    (text, at): (&str, &Directive),
+    half: Option<Half>,
+    has_run: bool,
+    later: &[Directive],
+) -> bool {
     let is_followed_by_up = || later.iter().any(|it| it.marker.is_some_and(|it| it.half == Half::Up));
     let is_ended_later =
         || later.iter().any(|it| it.marker.is_some_and(|it| it.half == Half::Down && it.tool.is_some()));
@@ -130,11 +142,23 @@ fn is_prose(marker: Marker, at: &Directive, half: Option<Half>, has_run: bool, l
         _ if marker.half == half.unwrap_or(Half::Up) => true,
         _ if marker.is_signed => false,
         // After an Up with no marker to end it, this is the likeliest place for the undoing to begin.
-        _ if marker.is_faint && (half.is_none() || is_ended_later()) => true,
+        _ if marker.is_faint
+            && (is_ended_later() || half.is_none() && !(has_run && may_undo(&text[at.place.end..]))) =>
+        {
+            true
+        }
         Half::Up => true,
         // If an undoing did begin within a statement, the file has a syntax error.
         Half::Down => at.interrupts || marker.has_title && !has_run && !is_followed_by_up(),
     }
+}
+
+/// Whether any of these statements can take back what an earlier one has done.
+fn may_undo(text: &str) -> bool {
+    const VERBS: [&str; 10] =
+        ["drop", "delete", "truncate", "update", "rename", "replace", "revoke", "type", "do", "call"];
+    let is_verb = |word: &str| VERBS.iter().any(|verb| verb.eq_ignore_ascii_case(word));
+    Lexer::new(text).all().map_or(true, |tokens| tokens.iter().any(|it| is_verb(it.text(text))))
 }
 
 fn refuse<T>(text: &str, place: &Range<usize>, why: &str) -> Result<T> {
@@ -242,7 +266,7 @@ mod tests {
         ("-- migrate:up transaction:false", "-- migrate:down transaction:false"),
         ("-- +migrate Up notransaction", "-- +migrate Down"),
         ("-- Up Migration", "-- Down Migration"),
-        ("-- Up Migration: add it", "---- down migrations (only for development)"),
+        ("-- Up Migration: add it", "---- down migrations"),
         ("-- +micrate Up", "-- +micrate Down"),
         ("-- Up", "-- Down"),
         ("-- Up:", "-- Rollback:"),
@@ -268,7 +292,13 @@ mod tests {
         "SELECT $body$\n-- migrate:down\n$body$;",
         "SELECT 1 +\n-- Downgrade\n2;",
     ];
-    const IN_DOUBT: [&str; 16] = [
+    const IN_DOUBT: [&str; 22] = [
+        "---- down migrations (only for development)",
+        "-- Invoices !Downs",
+        "-- +goose Dwon",
+        "-- migrate:dwon",
+        "-- BEGIN DOWN",
+        "-- To roll back:",
         "-- down;",
         "-- Roll back",
         "-- down migrations are not supported here",
@@ -375,6 +405,13 @@ mod tests {
                 "so no statement would run",
             ),
             ("-- Up migration for it\nSELECT 1;\n-- Rollback migration for it\nDROP TABLE t;", "line 3: "),
+            (
+                "-- Up migration\nSET lock_timeout = 5;\n-- Down migration: see 1.down.sql\nSELECT 1;",
+                "line 3: ",
+            ),
+            ("-- Up migration\nSELECT 1;\n-- Down migration (none is needed)\nSELECT 2;", "line 3: "),
+            ("-- Up\nSELECT 1;\n-- Steps for rollback\nDROP TABLE t;", "line 3: "),
+            ("SELECT 1;\n-- If all that must be taken down again\nDROP TABLE t;", "line 2: "),
             ("SELECT 1;\n-- DOWN\nDROP TABLE t;", "line 2: -- DOWN: it seems to divide"),
             (
                 "-- Up: add\nSELECT 1;\n-- Down: drop it\nDROP TABLE t;",
