@@ -6,9 +6,13 @@ Found by an independent test of the connectors, run by a model.
 
 Debezium reads a chunk and writes a watermark in one transaction. Every level is serializable here, so that got 40001 if a row of the chunk had changed. Debezium warns once, and goes on to the next table.
 
-It expects those rows to change: the feed between its two watermarks puts them right. So on the connection that it calls `Debezium General`, the reads before a transaction's first write are a transaction of their own.
-A real READ COMMITTED would take the guarantee from every client that keeps the default level. Knowing the watermark by its text would let a row's value weaken a payment.
+It expects those rows to change: the feed between its two watermarks puts them right. So the reads before its closing watermark are a transaction of their own.
+No rule could keep them one: it would come before the chunk's writer in the serial order, and after it in the feed. A real READ COMMITTED would take the guarantee from every client that keeps the default level.
+
+We first went by its `application_name`. An independent test, run by a model, showed that any session of that name then lost its row locks, and paid one job twice.
+Now it takes the whole pattern: the session has inserted `('X-open', 'snapshot-window-open', ...)`, its reads hold no lock, and its first write inserts the matching close or deletes that row.
+A later write in that transaction gets 0A000, so a row's value cannot weaken a payment. It costs each write a look at its first argument.
 
 With Debezium 3.7.1 and a writer in every chunk, 10 of 1,000 rows arrived before, and all arrive now, with either kind of watermark.
 
-The test is `only_debeziums_watermark_commits_after_its_chunk_has_changed`.
+The tests are `only_debeziums_watermark_commits_after_its_chunk_has_changed` and `applications_such_as_debezium_copy_follow_and_resume`.

@@ -56,6 +56,7 @@ mod snapshot;
 mod staging;
 mod totals;
 mod transaction;
+mod watermark;
 
 use std::{sync::Arc, time::Duration};
 

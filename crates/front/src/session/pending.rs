@@ -325,7 +325,7 @@ impl<B: Backend> Session<'_, B> {
         }
         let writes = routed.statement.may_come_to_write();
         if writes {
-            self.end_reads_before_a_watermark();
+            self.heed_watermark(&routed.statement)?;
             self.portals.note_write(&routed.database);
             self.block.has_written = true;
             self.note_settings_of_write(&routed);

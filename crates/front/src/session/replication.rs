@@ -46,6 +46,8 @@ pub struct Replication {
     pub stream: Option<Box<(Box<dyn Feed>, Stream)>>,
     /// The slots whose changes the running statement has fetched, each with the position after those. It still holds them.
     pub fetched: Vec<(Slot, Lsn)>,
+    /// The hash of the name in the last [watermark](super::watermark) that opened a window.
+    pub window: Option<blake3::Hash>,
 }
 
 pub struct Stream {

@@ -28,8 +28,6 @@ const WAIT_FOR_HOLDER: Duration = Duration::from_secs(2);
 
 /// A holder that has been between statements for longer has failed to store that it let go.
 const LET_GO_WITHIN: Duration = Duration::from_secs(5);
-/// The `application_name` of the connection on which it takes snapshots.
-const DEBEZIUM: &str = "Debezium General";
 
 /// Whether the changes after a position are gone, given what [`Feed::oldest`](crate::Feed::oldest) says.
 fn is_gone(position: Lsn, slot: &Slot, (oldest, oldest_of_fleet): (u64, u64)) -> bool {
@@ -368,15 +366,6 @@ impl<B: Backend> Session<'_, B> {
         if self.is_in_block() && self.as_of().is_none() {
             let transaction = self.block.interactive.get_or_insert_with(|| self.backend.begin());
             transaction.read_on_from(position.passed_stamp() as i64, &self.cancel).boxed().await;
-        }
-    }
-
-    /// Debezium reads a chunk of an incremental snapshot and then writes a watermark, in one transaction that it never retries.
-    /// The feed puts right the rows that have changed in between. So its reads are a transaction of their own.
-    pub(super) fn end_reads_before_a_watermark(&mut self) {
-        let has_only_read = !self.block.has_written && self.pending.is_empty() && self.block.savepoints == 0;
-        if has_only_read && self.settings.current.application_name() == DEBEZIUM {
-            self.block.interactive.take_if(|reads| !reads.holds_locks());
         }
     }
 

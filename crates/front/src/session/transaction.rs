@@ -70,6 +70,8 @@ pub struct Block<T> {
     pub written: Vec<Written>,
     /// One of those has said that it has deferrable triggers.
     pub may_have_deferred: bool,
+    /// Its reads have ended at a [watermark](super::watermark).
+    pub has_closed_window: bool,
     /// It has written while foreign keys were ignored.
     pub has_written_unchecked: bool,
     /// From `postgres`, it has read the catalogs of another database.
@@ -122,6 +124,7 @@ impl<T> Default for Block<T> {
             has_written: false,
             written: Vec::new(),
             may_have_deferred: false,
+            has_closed_window: false,
             has_written_unchecked: false,
             has_read_other_catalogs: false,
             took_temporary_hold: false,

@@ -314,20 +314,44 @@ fn a_transaction_that_cannot_move_to_its_position_reads_no_more() {
 
 #[test]
 fn only_debeziums_watermark_commits_after_its_chunk_has_changed() {
+    const OPEN: &str = "INSERT INTO signals VALUES ('7-open', 'snapshot-window-open', '')";
+    const CLOSE: &str = "INSERT INTO signals VALUES ('7-close', 'snapshot-window-close', '')";
+    const OTHER: &str = "INSERT INTO signals VALUES ('7-close', 'paid', '')";
     on_one_node(100 * SECOND, async |cluster| {
-        assert_eq!(ask(cluster, "CREATE TABLE shop.signals (kind text)").await, "");
-        for (application, refusal) in [("ledger", Some("40001")), ("Debezium General", None)] {
-            let mut client = cluster.log_in_to(0, "shop").await.unwrap();
-            client.query(&format!("SET application_name = '{application}'")).await.unwrap();
-            client.query("BEGIN; SELECT * FROM balance").await.unwrap();
-            assert_eq!(ask(cluster, PAY).await, "");
-            let closed = async {
-                client.query("INSERT INTO signals VALUES ('snapshot-window-close')").await?;
-                client.query("COMMIT").await
-            };
-            assert_eq!(closed.await.as_ref().err().and_then(|it| it.code()), refusal);
+        assert_eq!(ask(cluster, "CREATE TABLE shop.signals (id text, kind text, data text)").await, "");
+        for (before, writes, refusal) in [
+            (OPEN, &[CLOSE][..], None),
+            (OPEN, &["DELETE FROM signals WHERE id = '7-open'"], None),
+            (OPEN, &["DELETE FROM signals WHERE id = '8-open'"], Some("40001")),
+            (OPEN, &["DELETE FROM signals WHERE data = '7-open'"], Some("40001")),
+            (OPEN, &[OTHER], Some("40001")),
+            (OPEN, &[OTHER, CLOSE], Some("40001")),
+            (OPEN, &[CLOSE, OTHER], Some("0A000")),
+            (OPEN, &["SELECT FROM signals FOR UPDATE", CLOSE], Some("40001")),
+            (OTHER, &[CLOSE], Some("40001")),
+        ] {
+            for application in ["ledger", "Debezium General"] {
+                let mut client = cluster.log_in_to(0, "shop").await.unwrap();
+                let name = format!("SET application_name = '{application}'");
+                for sql in [&name, "BEGIN", before, "COMMIT", "BEGIN; SELECT * FROM balance"] {
+                    client.query(sql).await.unwrap();
+                }
+                assert_eq!(ask(cluster, PAY).await, "");
+                assert_eq!(
+                    ask(cluster, "INSERT INTO shop.signals VALUES ('8-open', '', '7-open')").await,
+                    ""
+                );
+                let closed = async {
+                    for write in writes {
+                        client.query(write).await?;
+                    }
+                    client.query("COMMIT").await
+                };
+                assert_eq!(closed.await.as_ref().err().and_then(|it| it.code()), refusal, "{writes:?}");
+                client.query("ROLLBACK").await.unwrap();
+            }
         }
-        assert_eq!(ask(cluster, "SELECT count(*) FROM shop.signals").await, "1");
+        assert_eq!(ask(cluster, "SELECT count(*) FROM shop.signals WHERE kind LIKE '%close'").await, "2");
     });
 }
 
