@@ -195,7 +195,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
 | committing | [A whole payment across databases starves behind lockers](bug-a-whole-payment-starves-behind-lockers.md) | open |
 | committing | [Readers that write elsewhere halve a writer's commits](bug-readers-halve-a-writers-commits.md) | open |
-| committing | [Three fixes brought needless errors](bug-three-needless-errors-of-locks-and-import.md) | open |
+| committing | [Two fixes brought needless errors](bug-three-needless-errors-of-locks-and-import.md) | open |
 | ownership | [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md) | open |
 | failover | [A part of the bucket answers nobody](bug-a-part-of-the-bucket-answers-nobody.md) | open |
 | failover | [Healthy nodes are replaced, and storms only count it](bug-healthy-nodes-are-replaced.md) | open |
@@ -217,7 +217,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [DROP ROLE orphans objects, privileges and policies](bug-drop-role-orphaned-objects.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
 | security | [The audit log lost lines if a node died, or nobody read it](bug-the-audit-log-lost-lines.md) | open |
-| operations | [`import` judges checks again](bug-import-judges-checks-again.md) | open |
 | operations | [Small faults of the tools and connectors](bug-small-faults-of-the-tools-and-connectors.md) | open |
 
 ## Fixed bugs
@@ -544,16 +543,20 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [Two roles could take every seat, the platform's too](bug-two-roles-took-every-seat.md) | fixed |
 | operations | [A backlog was too large to follow](bug-a-backlog-was-too-large-to-follow.md) | fixed |
 | operations | [A repeated backup passed, though its target had lost objects](bug-a-backup-trusted-its-target.md) | fixed |
+| operations | [A canary revoked a role's grants on every database](bug-a-canary-revoked-a-role-everywhere.md) | fixed |
 | operations | [A command could crash as it ended](bug-a-command-crashed-as-it-ended.md) | fixed |
 | operations | [`import --follow` showed half a payment, in two ways](bug-a-follower-showed-half-a-payment.md) | fixed |
+| operations | [A follower stopped at a bulk update](bug-a-follower-stopped-at-a-bulk-update.md) | fixed |
 | operations | [A hung cache disk kept a node from starting](bug-a-hung-disk-kept-a-node-from-starting.md) | fixed |
 | operations | [`migrate` could build a large index and leave no line in the ledger](bug-a-large-migration-left-no-line.md) | fixed |
 | operations | [A remark in a Down half began an Up half](bug-a-remark-in-a-down-half-began-an-up-half.md) | fixed |
 | operations | [The billing example reported "insufficient funds" for an invoice that was then paid](bug-billing-example-forgets-a-doubt.md) | fixed |
 | operations | [One damaged database stopped `query`, `migrate` and `backup` for every merchant](bug-damaged-database-stops-the-tools.md) | fixed |
 | operations | [`import` left a function's path behind, and refreshed views in UTC](bug-import-changed-a-path-and-a-zone.md) | fixed |
+| operations | [`import` changed what views and functions gave](bug-import-changed-what-views-and-functions-gave.md) | fixed |
 | operations | [`import --follow` cut over after an alteration that changed rows](bug-import-cut-over-after-an-alteration.md) | fixed |
 | operations | [`import --follow` cut over without a late commit](bug-import-cut-over-without-a-late-commit.md) | fixed |
+| operations | [`import` judged checks again](bug-import-judges-checks-again.md) | fixed |
 | operations | [`import` lost a partition that was in another schema](bug-import-lost-a-partition-in-another-schema.md) | fixed |
 | operations | [Following missed changes that leave no row in the source's log](bug-import-missed-changes-without-rows.md) | fixed |
 | operations | [`import --follow` reported late writes that there had not been](bug-import-reported-late-writes-that-were-not.md) | fixed |

@@ -59,6 +59,7 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("autovacuum_vacuum_threshold", "50", Kind::Fixed),
     (AS_OF, "", Kind::Special),
     (READS, "confirmed", Kind::Special),
+    (sql::Settings::REPLICA_CHECKS, "on", Kind::Special),
     ("backslash_quote", "safe_encoding", Kind::Only(&["safe_encoding"])),
     ("block_size", "4096", Kind::Fixed),
     ("bytea_output", "hex", Kind::Only(&["hex"])),
@@ -500,6 +501,11 @@ impl Settings {
                 value.to_ascii_lowercase()
             }
             "session_replication_role" => return Err(invalid(name, value)),
+            sql::Settings::REPLICA_CHECKS => {
+                let checks = on_or_off(boolean(name, value)?);
+                Arc::make_mut(self.for_statements.get_or_insert_default()).set_own(name, checks);
+                checks.into()
+            }
             "check_function_bodies" => {
                 let checks = boolean(name, value)?;
                 Arc::make_mut(self.for_statements.get_or_insert_default()).trusts_function_bodies = !checks;

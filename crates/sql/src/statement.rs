@@ -195,6 +195,14 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// While it is off, a replica's rows are not held to checks. It travels among the [application's own](Self::own).
+    pub const REPLICA_CHECKS: &str = "bucketbound.replica_checks";
+
+    pub(crate) fn skips_checks(&self) -> bool {
+        let is_off = |(name, value): &(String, String)| name == Self::REPLICA_CHECKS && value == "off";
+        self.ignores_foreign_keys && self.own.iter().flatten().any(is_off)
+    }
+
     /// Of the parts whose length a client chooses.
     pub fn size_in_bytes(&self) -> usize {
         let zones = self.time_zone.len()

@@ -432,6 +432,7 @@ impl<'a> Transaction<'a> {
         (context.env.secret, context.env.elapsed) = (statement.secret, statement.elapsed);
         context.env.iso_intervals =
             statement.settings.as_ref().is_some_and(|settings| settings.iso_intervals);
+        context.env.skips_checks = statement.settings.as_ref().is_some_and(|it| it.skips_checks());
         context.settings.clone_from(&statement.settings);
         context.naming.clone_from(&statement.naming);
         context.sender.clone_from(&statement.sender);

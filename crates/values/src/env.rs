@@ -16,6 +16,8 @@ pub struct Env {
     /// `IntervalStyle` is `iso_8601`.
     pub iso_intervals: bool,
     pub date_order: DateOrder,
+    /// Values that are stored are not held to their domains' constraints.
+    pub skips_checks: bool,
     /// What `clock_timestamp()` last said, in microseconds after `now()`.
     pub clock: AtomicI64,
     seed: u128,

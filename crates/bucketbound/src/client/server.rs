@@ -289,22 +289,32 @@ impl<'a> Session<'a> {
         sql: &str,
         new: impl Fn() -> R,
     ) -> Result<R, Error> {
-        self.persist(&[sql], new).await
+        self.persist(&[sql], new, |_| None).await
     }
 
     /// Sends each once the last has succeeded, on one connection. Each attempt begins with the first.
     pub async fn in_turn(&mut self, queries: &[&str]) -> Result<Vec<SimpleQueryMessage>, Error> {
-        self.persist(queries, Vec::new).await
+        self.in_turn_and_then(queries, |_| None).await
+    }
+
+    /// The same, and then one more if their answers call for it.
+    pub async fn in_turn_and_then(
+        &mut self,
+        queries: &[&str],
+        last: impl Fn(&[SimpleQueryMessage]) -> Option<&'static str>,
+    ) -> Result<Vec<SimpleQueryMessage>, Error> {
+        self.persist(queries, Vec::new, |answers| last(answers)).await
     }
 
     async fn persist<R: Extend<SimpleQueryMessage>>(
         &mut self,
         queries: &[&str],
         new: impl Fn() -> R,
+        last: impl Fn(&R) -> Option<&'static str>,
     ) -> Result<R, Error> {
         let (mut first_failure, mut pause) = (None, FIRST_PAUSE);
         while !self.server.is_gone() {
-            match self.send(queries, new()).await {
+            match self.send(queries, new(), &last).await {
                 Err(Error::Unavailable(why)) => {
                     self.connection = None;
                     tracing::debug!(database = self.database, why, "a query was not answered");
@@ -331,7 +341,7 @@ impl<'a> Session<'a> {
     }
 
     async fn tidy(&mut self, sql: &str) {
-        if self.connection.is_some() && self.send(&[sql], Vec::new()).await.is_err() {
+        if self.connection.is_some() && self.send(&[sql], Vec::new(), |_| None).await.is_err() {
             self.connection = None;
         }
     }
@@ -340,6 +350,7 @@ impl<'a> Session<'a> {
         &mut self,
         queries: &[&str],
         mut receiver: R,
+        last: impl Fn(&R) -> Option<&'static str>,
     ) -> Result<R, Error> {
         let connection = match &mut self.connection {
             Some(connection) => connection,
@@ -352,6 +363,9 @@ impl<'a> Session<'a> {
                 while let Some(message) = messages.try_next().await? {
                     receiver.extend([message]);
                 }
+            }
+            if let Some(sql) = last(&receiver) {
+                connection.client.batch_execute(sql).await?;
             }
             Ok(receiver)
         };

@@ -86,6 +86,9 @@ impl Definitions {
         if statement.has("replica identity using") {
             return;
         }
+        // A dump replaces some views after the rows, which resets their options.
+        let follows_rows =
+            follows_rows || statement.begins("alter view") && statement.has("security_invoker");
         // A table is stored in the order of its primary key, so adding that later would copy it.
         if !follows_rows || statement.begins("alter table") && statement.has("primary key") {
             return self.before_rows.push(sql);

@@ -11,6 +11,21 @@ use crate::client::Connection;
 const BINDS: &str = "t.relrowsecurity AND NOT (rolsuper OR rolbypassrls)
     AND (t.relforcerowsecurity OR NOT pg_has_role(r.oid, t.relowner, 'USAGE'))";
 
+/// The views and functions that ask who the current user is, or what that may do. In a parsed query, the operations 9 to 11 are
+/// `current_role`, `current_user` and `user`.
+const ASKING: &str = r"
+    questions (in_text, in_tree) AS (
+        SELECT '\m(current_role|' || string_agg(DISTINCT proname, '|') || ')\M|([=(]|\m(select|return))\s*user\M|\muser\s*(=|<>|::)',
+            'SQLVALUEFUNCTION :op (9|10|11) |:funcid (' || string_agg(oid::text, '|') || ') '
+        FROM pg_proc WHERE pronamespace = 'pg_catalog'::regnamespace
+            AND proname ~ '^(current_user|getpgusername|pg_has_role|row_security_active|has_\w+_privilege)$'),
+    asking (class, object) AS (
+        SELECT c.tableoid, c.oid FROM pg_rewrite JOIN pg_class c ON c.oid = ev_class
+        WHERE relnamespace IN (TABLE of_users) AND ev_action::text ~ (SELECT in_tree FROM questions)
+      UNION ALL
+        SELECT tableoid, oid FROM pg_proc p WHERE pronamespace IN (TABLE of_users)
+            AND (prosrc ~* (SELECT in_text FROM questions) OR p::text ~ (SELECT in_tree FROM questions)))";
+
 /// All that refreshing each materialized view may use, through any views and functions. The `caller` is the current user there,
 /// and the `reader` is the role whose rights count.
 ///
@@ -46,7 +61,7 @@ const REACHED: &str = r"
         LEFT JOIN pg_proc p ON (p.tableoid, p.oid) = (class, object)),
     reached (origin, class, object, caller, reader) AS (
         SELECT oid, tableoid, oid, relowner, relowner FROM pg_class
-        WHERE relkind = 'm' AND EXISTS (SELECT FROM pg_class WHERE relrowsecurity)
+        WHERE relkind = 'm' AND (EXISTS (SELECT FROM pg_class WHERE relrowsecurity) OR EXISTS (TABLE asking))
       UNION
         SELECT origin, used_class, used, coalesce(new_caller, caller), coalesce(new_reader, caller)
         FROM reached JOIN steps USING (class, object) WHERE object = origin OR relkind IS DISTINCT FROM 'm')";
@@ -62,7 +77,8 @@ pub struct Precaution {
 /// Revoking does not guard a trigger's function, which fires without `EXECUTE`.
 pub async fn precautions(source: &Connection<'_>, is_whole: bool) -> Result<Vec<Precaution>> {
     let select = format!(
-        "WITH RECURSIVE within_reach AS (SELECT oid FROM pg_namespace WHERE {is_whole} AND {IS_USERS}), {REACHED}
+        "WITH RECURSIVE of_users AS (SELECT oid FROM pg_namespace WHERE {IS_USERS}),
+         within_reach AS (SELECT oid FROM of_users WHERE {is_whole}), {ASKING}, {REACHED}
          SELECT nspname, sql, reason FROM (
              SELECT oid, pronamespace, format('REVOKE ALL ON ROUTINE %s FROM PUBLIC', oid::regprocedure),
                  format('calling %I will take GRANT EXECUTE', proname)
@@ -86,6 +102,10 @@ pub async fn precautions(source: &Connection<'_>, is_whole: bool) -> Result<Vec<
              FROM reached JOIN pg_class v ON v.oid = origin
              JOIN pg_class t ON (t.tableoid, t.oid) = (class, object)
              JOIN pg_roles r ON r.oid = reader WHERE {BINDS}
+           UNION
+             SELECT v.oid, v.relnamespace, '',
+                 format('%I depends on who refreshes it, so it would get the importing role''s rows', v.relname)
+             FROM reached JOIN asking USING (class, object) JOIN pg_class v ON v.oid = origin
          ) found (object, home, sql, reason) JOIN pg_namespace n ON n.oid = home
          WHERE {IS_USERS} AND {} ORDER BY 1, 2, 3",
         is_no_extensions("object")

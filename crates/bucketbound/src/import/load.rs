@@ -132,6 +132,10 @@ impl Load<'_> {
         };
         let write = async {
             target.run(&definitions.before_rows.join(";")).await.context("cannot define it")?;
+            // A check may depend on the time, or on a table that has yet to be filled.
+            target
+                .run("SET session_replication_role = replica; SET bucketbound.replica_checks = off")
+                .await?;
             let mut written = 0;
             while let Some((table, rows)) = arriving.recv().await {
                 // Without a list of columns, COPY takes all but the generated ones.
@@ -140,6 +144,7 @@ impl Load<'_> {
                 written += rows.len() as u64;
                 self.show(written);
             }
+            target.run("RESET session_replication_role").await?;
             for transaction in &definitions.after_rows {
                 target.run(&transaction.join(";")).await.context("cannot add its indexes and constraints")?;
             }

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `source`, `inventory` | Hold a snapshot of one of the source's databases, and list what is in it |
 //! | `dump`, `definitions`, `moving` | Run `pg_dump`, sort its statements, and move them to the schema `public` |
+//! | `strings`, `routines`, `lending` | Find what would mean something else after the move, or lend the importer's rights |
 //! | `survey` | Puts those together, as a [`Tenant`] for each database to be made |
 //! | `check` | Finds what would be refused, by trying the definitions in a scratch database |
 //! | `target`, `marker` | Claim a database in the cluster, and write to it |
@@ -26,7 +27,9 @@ mod load;
 mod marker;
 mod moving;
 mod report;
+mod routines;
 mod source;
+mod strings;
 mod survey;
 mod target;
 

@@ -9,21 +9,22 @@ use std::borrow::Cow;
 
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use sql::PUBLIC;
-use syntax::{
-    cursor,
-    lexer::{Kind, Lexer, continues_word},
+use syntax::lexer::{Kind, continues_word};
+
+use super::{
+    definitions::Statement,
+    inventory::Names,
+    routines::Routines,
+    strings::{lex, looks_names_up, stands_for_name, string, takes_a_name},
 };
 
-use super::{definitions::Statement, inventory::Names};
-
-const TAKE_A_NAME: [&str; 5] = ["nextval", "currval", "setval", "to_regclass", "pg_get_serial_sequence"];
-const TYPES_OF_NAMES: [&str; 4] = ["regclass", "regtype", "regproc", "regprocedure"];
 /// Rows that have a name without being given it.
 const IMPLIED_ROWS: [&str; 3] = ["new", "old", "excluded"];
 
 pub struct Mover<'a> {
     pub schema: &'a str,
     pub names: &'a Names,
+    pub routines: &'a Routines,
     pub is_column: &'a dyn Fn(&str) -> bool,
 }
 
@@ -33,7 +34,13 @@ impl Mover<'_> {
         let is_routine = statement.is_routine();
         // A trigger's arguments and a parameter's default are a function's to use.
         let has_arguments = is_routine || statement.has("execute function");
-        let first_searched = if is_routine { self.searched_first(statement) } else { Vec::new() };
+        let path = if is_routine { self.search_path(statement) } else { Vec::new() };
+        let hands_strings_on = (0..statement.tokens.len()).any(|at| {
+            statement.kind(at + 3) == Some(Kind::Open)
+                && statement
+                    .qualified(at)
+                    .is_some_and(|(schema, name)| self.routines.looks_names_up(&schema, &name))
+        }) && !statement.begins("comment");
         let is_public =
             |at| string(statement, at).is_some_and(|it| it == PUBLIC) && !is_in_search_path(statement, at);
         let is_given_public = has_arguments && (0..statement.tokens.len()).any(is_public);
@@ -42,16 +49,32 @@ impl Mover<'_> {
         }
         rewrite(statement, |at| match string(statement, at) {
             Some(body) if is_routine && statement.has_at(at - 1, "as") => {
-                self.body(&body, &first_searched, is_given_public)
+                self.body(&body, &path, is_given_public)
             }
             Some(entry) if is_routine && entry == self.schema && is_in_search_path(statement, at) => {
                 Ok(Some("'public'".into()))
             }
             _ => match self.needed_in_public(statement, at, has_arguments) {
                 Some(name) => Err(format!("it needs public.{name}, which is in another schema")),
+                None if hands_strings_on => self.unless_left_behind(statement, at, self.token(statement, at)),
                 None => Ok(self.token(statement, at)),
             },
         })
+    }
+
+    /// For a token in code that may take any of its strings for a name.
+    fn unless_left_behind(
+        &self,
+        code: &Statement,
+        at: usize,
+        moved: Option<String>,
+    ) -> Result<Option<String>, String> {
+        match moved.is_none() && string(code, at).is_some_and(|it| self.is_named_in(&it)) {
+            true => {
+                Err("it may EXECUTE or look up a string that names its schema. Leave the schema out".into())
+            }
+            false => Ok(moved),
+        }
     }
 
     /// What this token names in the source's `public`. With `may_be_used`, any string counts that names what the schema has too.
@@ -77,10 +100,11 @@ impl Mover<'_> {
         self.names.get(self.schema).into_iter().flatten().filter(move |name| self.holds(other, name))
     }
 
-    /// The schemas that its search path has before this one, if it sets one.
-    fn searched_first(&self, routine: &Statement) -> Vec<String> {
+    /// The one that it sets, or else the one that its callers are likely to have.
+    fn search_path(&self, routine: &Statement) -> Vec<String> {
         let entries = (0..routine.tokens.len()).filter(|&at| is_in_search_path(routine, at));
-        entries.filter_map(|at| string(routine, at)).take_while(|it| it != self.schema).collect()
+        let path = Vec::from_iter(entries.filter_map(|at| string(routine, at)));
+        if path.is_empty() { vec![self.schema.into(), PUBLIC.into()] } else { path }
     }
 
     /// For code that may look for any of its names in another schema.
@@ -95,14 +119,27 @@ impl Mover<'_> {
         own.filter(|name| self.holds(other, name) && (0..code.tokens.len()).any(|at| is_at(name, at))).min()
     }
 
+    /// A function that the code calls without a schema, and that another schema has for other types.
+    fn overload_in<'c>(&self, code: &Statement<'c>, other: &str) -> Option<Cow<'c, str>> {
+        let is_call = |&at: &usize| {
+            code.kind(at + 1) == Some(Kind::Open) && code.kind(at.wrapping_sub(1)) != Some(Kind::Dot)
+        };
+        let mut called = (0..code.tokens.len()).filter(is_call).filter_map(|at| code.name(at));
+        called.find(|name| self.routines.is_overloaded_in(self.schema, name, other))
+    }
+
     fn token(&self, code: &Statement, at: usize) -> Option<String> {
         if let Some((first, second)) = code.qualified(at) {
             let is_schema = first == self.schema && (self.holds(&first, &second) || !self.is_shadowed(code));
             return is_schema.then(|| "public".into());
         }
         let text = string(code, at).filter(|_| stands_for_name(code, at))?;
-        let name = lex(&text).filter(|name| name.qualified(0).is_some_and(|it| it.0 == self.schema))?;
-        Some(escape_literal(&format!("public{}", &text[name.tokens[0].end..])))
+        // A function's name comes with those of its parameters' types.
+        let name = lex(&text)?;
+        let moved = rewrite(&name, |at| {
+            Ok(name.qualified(at).filter(|it| it.0 == self.schema).map(|_| PUBLIC.into()))
+        });
+        moved.ok().filter(|it| it != name.sql()).map(|it| escape_literal(&it))
     }
 
     /// For an entry of `SET search_path`, or the list that `set_config` is given.
@@ -120,21 +157,17 @@ impl Mover<'_> {
     }
 
     /// The new body in quotes, if it has changed. One in a language that we cannot read is left for the cluster to refuse.
-    fn body(
-        &self,
-        text: &str,
-        first_searched: &[String],
-        is_given_public: bool,
-    ) -> Result<Option<String>, String> {
+    fn body(&self, text: &str, path: &[String], is_given_public: bool) -> Result<Option<String>, String> {
         let Some(code) = lex(text) else { return Ok(None) };
-        let executes = code.has("execute");
+        let first_searched = path.split(|it| it == self.schema).next().unwrap_or_default();
+        let looks_up = looks_names_up(&code, |name| self.routines.looks_names_up(self.schema, name));
         let is_public = |at| match string(&code, at) {
             Some(text) => text.split(',').any(|entry| plain(entry.trim()) == PUBLIC),
             None => code.name(at).is_some_and(|it| it == PUBLIC) && code.qualified(at).is_none(),
         };
-        let builds_names = executes
+        let builds_names = looks_up
             || plain(text).contains("search_path")
-            || (0..code.tokens.len()).any(|at| code.name(at).is_some_and(|it| TAKE_A_NAME.contains(&&*it)));
+            || (0..code.tokens.len()).any(|at| code.name(at).is_some_and(|it| takes_a_name(&it)));
         let may_choose_public = builds_names && (is_given_public || (0..code.tokens.len()).any(is_public));
         // Its search path passes to the functions that it calls.
         let is_call = |at| {
@@ -148,6 +181,11 @@ impl Mover<'_> {
             {
                 return Err(format!("in it, {name} may mean {other}.{name}, which is in another schema"));
             }
+        }
+        if let Some((other, name)) =
+            path.iter().find_map(|other| Some((other, self.overload_in(&code, other)?)))
+        {
+            return Err(format!("in it, {name} may mean {other}.{name}, which is in another schema"));
         }
         let moved = rewrite(&code, |at| {
             if let Some(name) = self.needed_in_public(&code, at, true) {
@@ -170,10 +208,7 @@ impl Mover<'_> {
                     ));
                 }
             }
-            if executes && moved.is_none() && string(&code, at).is_some_and(|it| self.is_named_in(&it)) {
-                return Err("it may EXECUTE a string that names its schema. Leave the schema out".into());
-            }
-            Ok(moved)
+            if looks_up { self.unless_left_behind(&code, at, moved) } else { Ok(moved) }
         })?;
         let (before, rest) = text.split_at(code.tokens[0].start);
         Ok((moved != code.sql())
@@ -206,14 +241,6 @@ fn begins_with_name(text: &str, name: &str) -> bool {
     text.strip_prefix(&plain(name)).is_some_and(|rest| !rest.bytes().next().is_some_and(continues_word))
 }
 
-fn lex(text: &str) -> Option<Statement<'_>> {
-    Lexer::new(text).all().ok().filter(|tokens| !tokens.is_empty()).map(|tokens| Statement { text, tokens })
-}
-
-fn string(code: &Statement, at: usize) -> Option<String> {
-    cursor::string(code.text, &code.tokens[at]).map(Into::into)
-}
-
 fn rewrite(
     code: &Statement,
     replace: impl Fn(usize) -> Result<Option<String>, String>,
@@ -225,15 +252,6 @@ fn rewrite(
         end = token.end;
     }
     Ok(sql)
-}
-
-fn stands_for_name(code: &Statement, at: usize) -> bool {
-    let is_among = |at, words: &[&str]| code.name(at).is_some_and(|name| words.contains(&&*name));
-    let caller = (0..at).rfind(|&at| code.kind(at) != Some(Kind::Open));
-    caller.is_some_and(|caller| is_among(caller, &TAKE_A_NAME))
-        || code.kind(at + 1) == Some(Kind::Cast) && is_among(at + 2, &TYPES_OF_NAMES)
-        || code.has_at(at.wrapping_sub(2), "cast") && is_among(at + 2, &TYPES_OF_NAMES)
-        || is_among(at.wrapping_sub(1), &TYPES_OF_NAMES)
 }
 
 fn is_in_search_path(code: &Statement, at: usize) -> bool {
@@ -254,8 +272,12 @@ mod tests {
         let names = Names::from(
             names.map(|(schema, all)| (schema.into(), all.iter().map(|&it| it.into()).collect())),
         );
-        let mover =
-            Mover { schema: "shop", names: &names, is_column: &|name| ["id", "total"].contains(&name) };
+        let mover = Mover {
+            schema: "shop",
+            names: &names,
+            routines: &Routines::default(),
+            is_column: &|name| ["id", "total"].contains(&name),
+        };
         mover.statement(&lex(sql).unwrap()).unwrap_or_else(|refusal| refusal)
     }
 
@@ -267,6 +289,7 @@ mod tests {
             "ALTER TABLE @.t ALTER n SET DEFAULT nextval(('@.s'::text)::regclass)",
             "CREATE FUNCTION @.f() AS 'BEGIN SET LOCAL search_path = @, pg_temp; SET search_path TO pg_temp, @; END'",
             "CREATE FUNCTION @.f() AS 'SELECT set_config(''search_path'', ''@, x'', true), set_config(''a.b'', ''shop'', true)'",
+            "CREATE VIEW @.t AS SELECT to_regprocedure('@.f(int, @.kind)')",
             "CREATE VIEW @.t AS SELECT shop.id, x.shop.id FROM @.shop",
             "COMMENT ON TABLE @.t IS 'shop.t, and not public.s'",
             "CREATE FUNCTION @.f() SET search_path TO '@', 'public' AS $$ SELECT 'public', 'public.side' FROM s $$",

@@ -61,6 +61,8 @@ pub struct Snapshot {
     pub collation: String,
     /// What a new session has.
     pub time_zone: String,
+    pub date_order: String,
+    pub search_path: String,
     /// Which transactions it sees, as `xmin:xmax:running:end of the log`.
     pub horizon: String,
 }
@@ -72,14 +74,26 @@ impl Snapshot {
             "{BEGIN}; SELECT datname, pg_export_snapshot(), system_identifier || '/' || oid,
                  pg_encoding_to_char(encoding), datcollate, concat(txid_current_snapshot(), ':',
                      CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_insert_lsn() - '0/0' END),
-                 (SELECT reset_val FROM pg_settings WHERE name = 'TimeZone')
+                 (SELECT reset_val FROM pg_settings WHERE name = 'TimeZone'),
+                 (SELECT right(reset_val, 3) FROM pg_settings WHERE name = 'DateStyle'),
+                 (SELECT reset_val FROM pg_settings WHERE name = 'search_path')
              FROM pg_control_system(), pg_database WHERE datname = current_database()"
         );
         let rows = holder.query(&select).await.context("cannot take a snapshot of the source")?;
         let row = rows.first().context("the source does not list its own database")?;
-        let [database, name, origin, encoding, collation, horizon, time_zone] =
+        let [database, name, origin, encoding, collation, horizon, time_zone, date_order, search_path] =
             std::array::from_fn(|at| row.exact(at));
-        Ok(Self { database, name, origin, is_utf8: encoding == "UTF8", collation, time_zone, horizon })
+        Ok(Self {
+            database,
+            name,
+            origin,
+            is_utf8: encoding == "UTF8",
+            collation,
+            time_zone,
+            date_order,
+            search_path,
+            horizon,
+        })
     }
 
     /// A connection on which these tables are as the snapshot saw them.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use postgres_protocol::escape::escape_identifier;
+use postgres_protocol::escape::{escape_identifier, escape_literal};
 
 use super::{
     Import,
@@ -12,6 +12,7 @@ use super::{
     inventory::{self, Kind, Names, Relation, Shapes},
     lending::{self, Precaution},
     moving::Mover,
+    routines::Routines,
     source::{self, Snapshot},
 };
 use crate::client::{Connection, printable};
@@ -30,6 +31,8 @@ pub struct Tenant {
     filled_views: Vec<Relation>,
     /// The source's, in which those are refreshed.
     time_zone: String,
+    date_order: String,
+    search_path: String,
     pub definitions: Definitions,
     /// Those that the source alone shows.
     pub refusals: Vec<String>,
@@ -46,6 +49,8 @@ impl Tenant {
             name: name.into(),
             origin: origin.clone(),
             time_zone: time_zone.clone(),
+            date_order: snapshot.date_order.clone(),
+            search_path: sql::PUBLIC.into(),
             notes: Vec::from_iter(note),
             ..Self::default()
         }
@@ -108,15 +113,26 @@ impl Tenant {
     }
 
     pub fn refreshes(&self) -> Vec<String> {
-        let zone = postgres_protocol::escape::escape_literal(&self.time_zone);
-        let in_zone = |sql| format!("SET TimeZone = {zone}; {sql}; SET TimeZone = 'UTC'");
-        self.definitions.refreshes.iter().map(in_zone).collect()
+        let set = |zone: &str, order: &str, path: &str| {
+            let [zone, style, path] = [zone, &format!("ISO, {order}"), path].map(escape_literal);
+            format!(
+                "SET TimeZone = {zone}; SET DateStyle = {style}; SELECT set_config('search_path', {path}, false)"
+            )
+        };
+        let (theirs, ours) =
+            (set(&self.time_zone, &self.date_order, &self.search_path), set("UTC", "MDY", sql::PUBLIC));
+        self.definitions.refreshes.iter().map(|sql| format!("{theirs}; {sql}; {ours}")).collect()
     }
 
-    fn define_moved(&mut self, statement: &Statement, names: &Names, follows_rows: bool) {
+    fn define_moved(
+        &mut self,
+        statement: &Statement,
+        (names, routines): &(Names, Routines),
+        follows_rows: bool,
+    ) {
         let is_column = |name: &str| self.tables.iter().flat_map(|it| &it.columns).any(|it| it.name == name);
         let subject = statement.subject().unwrap_or_default().1;
-        match (Mover { schema: &self.name, names, is_column: &is_column }).statement(statement) {
+        match (Mover { schema: &self.name, names, routines, is_column: &is_column }).statement(statement) {
             Ok(sql) => {
                 let lowercase = sql.to_ascii_lowercase();
                 let asks =
@@ -163,7 +179,8 @@ impl<'a> Survey<'a> {
 }
 
 async fn whole(import: &Import, holder: &Connection<'_>, snapshot: &Snapshot) -> Result<Tenant> {
-    let mut tenant = Tenant::new(&snapshot.database, snapshot);
+    let mut tenant =
+        Tenant { search_path: snapshot.search_path.clone(), ..Tenant::new(&snapshot.database, snapshot) };
     inventory::relations(holder, &[]).await?.into_iter().for_each(|it| tenant.add_relation(it));
     if inventory::has_large_objects(holder).await? {
         tenant.refusals.push("it has large objects. Keep them in bytea columns".into());
@@ -208,7 +225,7 @@ async fn schemas(import: &Import, holder: &Connection<'_>, snapshot: &Snapshot) 
         }));
     }
 
-    let names = inventory::names(holder).await?;
+    let known = (inventory::names(holder).await?, Routines::read(holder).await?);
     for batch in batches(holder, &schemas, &tenants).await? {
         let dump = dump::run(&import.args.pg_dump, &import.source, snapshot, &batch).await?;
         let mut owner = batch[0].to_owned();
@@ -220,12 +237,12 @@ async fn schemas(import: &Import, holder: &Connection<'_>, snapshot: &Snapshot) 
             if let Some((schema, _)) = statement.subject().filter(|it| tenants.contains_key(&*it.0)) {
                 owner = schema.into();
             }
-            tenants.get_mut(&owner).expect(LISTED).define_moved(&statement, &names, follows_rows);
+            tenants.get_mut(&owner).expect(LISTED).define_moved(&statement, &known, follows_rows);
         }
     }
     for precaution in lending::precautions(holder, false).await? {
         if let Some(tenant) = tenants.get_mut(&precaution.schema) {
-            tenant.heed(&precaution)?.iter().for_each(|it| tenant.define_moved(it, &names, false));
+            tenant.heed(&precaution)?.iter().for_each(|it| tenant.define_moved(it, &known, false));
         }
     }
     Ok(tenants.into_values().collect())

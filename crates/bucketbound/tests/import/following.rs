@@ -387,26 +387,48 @@ async fn no_half_is_applied_of_a_payment_that_misses_a_row() -> Result<()> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "violates check constraint")]
-async fn known_bug_a_follower_stops_at_a_check_that_the_source_has_passed() {
-    let both = Move::start().await.unwrap();
-    let table = "CREATE SCHEMA m1 CREATE TABLE t (id int PRIMARY KEY, due timestamptz CHECK (due >= now()))";
-    both.there(table).await.unwrap();
+async fn no_check_that_the_source_has_passed_is_judged_again() -> Result<()> {
+    let both = Move::start().await?;
+    let tables = "CREATE SCHEMA m1; SET search_path = m1; CREATE TABLE zones (id int PRIMARY KEY); INSERT INTO zones VALUES (1);
+        CREATE FUNCTION known(int) RETURNS bool STABLE LANGUAGE sql AS 'SELECT $1 IN (TABLE m1.zones)';
+        CREATE DOMAIN cents AS int; CREATE DOMAIN future AS timestamptz CHECK (VALUE >= now());
+        CREATE TABLE t (id serial PRIMARY KEY, due timestamptz CHECK (due >= now()), ends future, zone int CHECK (known(zone)), total cents,
+            unit cents GENERATED ALWAYS AS (zone) STORED);
+        INSERT INTO t VALUES (DEFAULT, now(), now(), 1, -1); ALTER DOMAIN cents ADD CHECK (VALUE > 0) NOT VALID;
+        INSERT INTO t SELECT n, now(), now(), 1, 1 FROM generate_series(10, 30000) n";
+    both.there(tables).await?;
     let run = both.follow(FOLLOW).await;
-    both.there("INSERT INTO m1.t VALUES (1, now())").await.unwrap();
+    both.there(
+        "INSERT INTO m1.t VALUES (DEFAULT, now(), now(), 1, 1); UPDATE m1.t SET due = now() WHERE id = 1",
+    )
+    .await?;
     cut_over(run).await.exits(0);
+    // Neither setting does that alone.
+    for (setting, row) in [
+        ("session_replication_role = replica", "(zone) VALUES (2)"),
+        ("bucketbound.replica_checks = off", "(zone) VALUES (2)"),
+        ("bucketbound.replica_checks = off", "(total) VALUES (0)"),
+    ] {
+        let error = both.here("m1", &format!("SET {setting}; INSERT INTO t {row}")).await.unwrap_err();
+        assert!(format!("{error:#}").contains("violates check constraint"), "{error:#}");
+    }
+    Ok(())
 }
 
 #[tokio::test]
-#[should_panic(expected = "53200")]
-async fn known_bug_a_follower_stops_at_a_bulk_update_on_a_small_node() {
-    let (mut both, dir) = (Move::start().await.unwrap(), tempfile::tempdir().unwrap());
+async fn a_bulk_update_arrives_at_a_small_node_whole_or_not_at_all() -> Result<()> {
+    let (mut both, dir) = (Move::start().await?, tempfile::tempdir()?);
     let mut small = without_latency(dir.path(), 2);
     small.nodes.iter_mut().for_each(|node| node.args.push("--memory=512MiB".into()));
-    both.cluster = Cluster::start(small).await.unwrap();
+    both.cluster = Cluster::start(small).await?;
     let table = "CREATE SCHEMA m1 CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO m1.t SELECT generate_series(1, 100000)";
-    both.there(table).await.unwrap();
-    let run = both.follow(FOLLOW).await;
-    both.there("UPDATE m1.t SET n = 1").await.unwrap();
-    cut_over(run).await.exits(0);
+    both.there(table).await?;
+    let mut run = both.follow(FOLLOW).await;
+    both.there("UPDATE m1.t SET n = 1").await?;
+    run.until_it_says(" 1 transactions applied").await;
+    both.here("m1", "DELETE FROM t WHERE id = 15000").await?;
+    both.there("UPDATE m1.t SET n = 2 WHERE id <= 30000").await?;
+    run.ended().await.exits(1).says("m1 lacks a row");
+    assert_eq!(both.here("m1", "SELECT sum(n) FROM t").await?, "99999");
+    Ok(())
 }

@@ -124,3 +124,104 @@ async fn a_materialized_view_keeps_the_days_of_the_sources_zone() -> Result<()> 
     both.import("--schemas m2 --check").await.exits(1).says("cannot be refreshed in the time zone");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_view_that_a_dump_defines_twice_keeps_to_row_security() -> Result<()> {
+    let both = Move::start().await?;
+    let schema = "CREATE ROLE weak; CREATE SCHEMA m1 CREATE TABLE t (id int PRIMARY KEY, name text)
+        CREATE VIEW totals AS SELECT id, name, count(*) FROM t GROUP BY id;
+        INSERT INTO m1.t VALUES (1, 'hidden'); ALTER TABLE m1.t ENABLE ROW LEVEL SECURITY; ALTER VIEW m1.totals OWNER TO weak";
+    both.there(schema).await?;
+    both.import("--schemas m1 --check").await.exits(0).says("totals, so it will use its reader's rights");
+    both.import("--schemas m1").await.exits(0);
+    let options = both.here("m1", "SELECT reloptions FROM pg_class WHERE relname = 'totals'").await?;
+    assert_eq!(options, "{security_invoker=true}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_materialized_view_gets_the_importers_rows() -> Result<()> {
+    let both = Move::start().await?;
+    both.there("CREATE ROLE weak; GRANT pg_read_all_data TO weak").await?;
+    let places = [
+        "CREATE MATERIALIZED VIEW report AS SELECT #",
+        "CREATE VIEW v AS SELECT #; CREATE MATERIALIZED VIEW report AS TABLE v",
+        "CREATE FUNCTION f() RETURNS bool LANGUAGE sql AS $$ SELECT # $$; CREATE MATERIALIZED VIEW report AS SELECT f()",
+    ];
+    let tests = [
+        ("current_user = 'weak'", true),
+        ("'weak' = USER", true),
+        ("current_role = 'weak'", true),
+        ("pg_has_role('postgres', 'member')", true),
+        ("has_table_privilege('pg_class', 'UPDATE')", true),
+        ("'the user' <> '' /* any user */ AND current_date IS NOT NULL", false),
+    ];
+    let case = |place: &str, (test, asks): (&str, bool)| {
+        (
+            place.replace('#', test) + "; ALTER TABLE report OWNER TO weak; REFRESH MATERIALIZED VIEW report",
+            asks,
+        )
+    };
+    both.judge(&Vec::from_iter(places.iter().flat_map(|place| tests.map(|test| case(place, test))))).await
+}
+
+#[tokio::test]
+async fn stored_code_finds_what_it_found_or_is_refused() -> Result<()> {
+    const SHARED: &str = "CREATE TABLE t (n int); CREATE TYPE e AS ENUM ('a');
+        CREATE FUNCTION fee(numeric) RETURNS int LANGUAGE sql AS 'SELECT 2'; CREATE FUNCTION tax(e) RETURNS int LANGUAGE sql AS 'SELECT 2';
+        CREATE FUNCTION y(name text) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'TABLE ' || name; RETURN true; END $$;
+        CREATE FUNCTION x(name text) RETURNS bool LANGUAGE sql AS 'SELECT @.y(name)';
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM @.x(TG_ARGV[0]); RETURN NEW; END $$;
+        CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';";
+    let both = Move::start().await?;
+    both.there(
+        "CREATE FUNCTION fee(int) RETURNS int LANGUAGE sql AS 'SELECT 30'; CREATE TYPE e AS ENUM ('a');
+        CREATE FUNCTION tax(e) RETURNS int LANGUAGE sql AS 'SELECT 30'",
+    )
+    .await?;
+    let gives = |value: &str| {
+        format!(
+            "{SHARED} CREATE FUNCTION f() RETURNS text LANGUAGE plpgsql SET search_path = @, public AS $$ BEGIN RETURN {value}; END $$;
+            CREATE MATERIALIZED VIEW report AS SELECT f();"
+        )
+    };
+    let fires =
+        |call| gives("1") + "CREATE TRIGGER r BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION " + call;
+    both.judge(&[
+        (gives("to_regprocedure('@.fee(numeric)') IS NULL"), false),
+        (gives("to_regproc('@.tax') IS NULL"), false),
+        (gives("to_regtype('@.e') IS NULL"), false),
+        (gives("pg_relation_size('@.t') IS NULL"), false),
+        (gives("to_regnamespace('@') IS NULL"), true),
+        (gives("to_regclass(lower('@.T')) IS NULL"), true),
+        (gives("@.x('@.t')"), true),
+        (gives("fee(100)"), true),
+        (gives("@.fee(100)"), false),
+        (gives("tax('a'::e)"), false),
+        (fires("note('@.t')"), true),
+        (fires("note('t')"), false),
+        (fires("pass('@.t')"), false),
+    ])
+    .await?;
+    // On this connection `public` is no schema of the merchant's, but that must not pass for a missing function.
+    assert!(both.here("postgres", "SELECT taken0.f()").await.is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_materialized_view_keeps_the_sources_order_of_dates_and_search_path() -> Result<()> {
+    let both = Move::start().await?;
+    both.there("CREATE DATABASE shop").await?;
+    both.there(
+        "ALTER DATABASE shop SET DateStyle = 'DMY, ISO'; ALTER DATABASE shop SET search_path = app, public",
+    )
+    .await?;
+    let schema = r#"CREATE SCHEMA app; CREATE TABLE app.raw AS SELECT '01/02/2027' AS due;
+        CREATE TABLE public.raw (due text COLLATE "C", paid text COLLATE "POSIX");
+        CREATE FUNCTION due() RETURNS date STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT due::date FROM raw); END';
+        CREATE MATERIALIZED VIEW public.report AS SELECT due()"#;
+    answer(&both.source_client("shop").await?, schema).await?;
+    both.import("--databases shop").await.exits(0);
+    assert_eq!(both.here("shop", "TABLE report").await?, "2027-02-01");
+    Ok(())
+}

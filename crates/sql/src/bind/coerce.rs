@@ -249,7 +249,7 @@ impl Binder<'_> {
             let error = SqlError::new(SqlState::DATATYPE_MISMATCH, message);
             return Err(error.with_hint("You will need to rewrite or cast the expression."));
         }
-        self.conform(value, column.declared(), Coercion::Assignment)
+        self.conform_to_column(value, column.declared())
     }
 
     /// For a place that takes one type only, such as WHERE or LIMIT.

@@ -154,14 +154,20 @@ impl Binder<'_> {
     }
 
     fn as_json(&mut self, row: Record) -> Result<Typed> {
-        let pair =
-            |field: &Field| [Typed::constant(field.name.as_str().into(), Type::Text), field.value.clone()];
+        let pair = |field: &Field| {
+            [
+                Typed::constant(field.name.as_str().into(), Type::Text),
+                Typed { collation: None, ..field.value.clone() },
+            ]
+        };
         let json = self.function("json_row", row.fields.iter().flat_map(pair).collect())?;
         Ok(row.unless_absent(json))
     }
 
     fn as_text(&mut self, row: Record) -> Result<Typed> {
-        let text = |field: &Field| self.function("output_text", vec![field.value.clone()]);
+        let text = |field: &Field| {
+            self.function("output_text", vec![Typed { collation: None, ..field.value.clone() }])
+        };
         let texts = row.fields.iter().map(text).collect::<Result<_>>()?;
         let text = self.function("array", texts).and_then(|texts| self.builtin("pg_row", vec![texts]))?;
         Ok(row.unless_absent(text))

@@ -145,6 +145,19 @@ impl<'a> Binder<'a> {
 
     /// Makes a value of a domain's base type fail unless it meets the constraints.
     pub(super) fn constrained(&mut self, value: Typed, domain: Option<Id>) -> Result<Typed> {
+        self.constrained_as(false, value, domain)
+    }
+
+    /// The same as [`conform`](Self::conform), for a value that is to be stored.
+    pub(super) fn conform_to_column(&mut self, value: Typed, to: Declared) -> Result<Typed> {
+        if to.domain.is_none() || value.declared() == to || crate::system::Alias::of(to).is_some() {
+            return self.conform(value, to, Coercion::Assignment);
+        }
+        let value = self.coerce_to_fit(value, to.ty, to.typmod, Coercion::Assignment)?;
+        self.constrained_as(true, value, to.domain)
+    }
+
+    fn constrained_as(&mut self, is_stored: bool, value: Typed, domain: Option<Id>) -> Result<Typed> {
         let chain = self.catalog.domains(domain);
         let Some((outermost, _)) = chain.last() else { return Ok(Typed { domain: None, ..value }) };
         if self.is_outline {
@@ -175,6 +188,11 @@ impl<'a> Binder<'a> {
         }
         self.used.truncate(used);
         let mut operands = Vec::new();
+        if is_stored && !failures.is_empty() {
+            let waived = self.function("domain_waived", Vec::new())?;
+            arms += &format!("WHEN {} THEN {} ", waived.sql, steady.sql);
+            operands.extend([waived, steady.clone()]);
+        }
         for (test, constraint) in failures {
             let names =
                 [Value::from(&*outermost.name), constraint].map(|name| Typed::constant(name, Type::Text));

@@ -334,6 +334,9 @@ impl<'a> Changer<'a> {
             );
             return Err(violation(SqlState::NOT_NULL_VIOLATION, message).with_column(column));
         }
+        if self.statement.and_then(|it| it.settings.as_ref()).is_some_and(|it| it.skips_checks()) {
+            return Ok(());
+        }
         for (name, condition) in checks {
             if self.runner.value(condition, Inputs::of(row))? == Value::Bool(false) {
                 let table = &self.schema.catalog.table(table.id).name;

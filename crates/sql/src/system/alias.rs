@@ -146,7 +146,7 @@ pub const BUILTINS: &[Builtin] = &[
         Ok(written(oid, context.catalog.schema_name(id(oid)).map(|_| quote(&context.schema(id(oid))))))
     }),
     define("regprocin", &[Text], Oid, |context, name| {
-        read(name, |name| own_function(context, name, |_| true).map_or_else(|| function_named(name), Ok))
+        read(name, |name| own_function(context, name, |_| true)?.map_or_else(|| function_named(name), Ok))
     })
     .gives(Alias::Proc),
     define("regprocout", &[Oid], Text, |context, oid| {
@@ -166,7 +166,7 @@ pub const BUILTINS: &[Builtin] = &[
     })
     .gives(Alias::Procedure),
     define("to_regproc", &[Text], Oid, |context, name| {
-        let found = own_function(context, name[0].text(), |_| true)
+        let found = own_function(context, name[0].text(), |_| true)?
             .map_or_else(|| function_named(name[0].text()), Ok);
         Ok(unless_absent(found)?.datum())
     })
@@ -284,10 +284,10 @@ fn signature(id: Id) -> Option<String> {
 }
 
 /// The database's own function of this name that `fits`, if there is just one.
-fn own_function(context: &Context, text: &str, fits: impl Fn(Id) -> bool) -> Option<Id> {
-    let mut found = context.catalog.callables(&context.name_in(text).ok()?, &context.path);
+fn own_function(context: &Context, text: &str, fits: impl Fn(Id) -> bool) -> Result<Option<Id>> {
+    let mut found = context.catalog.callables(&context.name_in(text)?, &context.path);
     found.retain(|object| object.as_function().is_some() && fits(object.id));
-    found.pop().filter(|_| found.is_empty()).map(|object| object.id)
+    Ok(found.pop().filter(|_| found.is_empty()).map(|object| object.id))
 }
 
 fn function_named(text: &str) -> Result<Id> {
@@ -316,7 +316,7 @@ fn procedure_named(context: &Context, text: &str) -> Result<Id> {
         function
             .is_some_and(|it| it.parameters.iter().map(|own| own.declared.oid()).eq(types.iter().copied()))
     };
-    if let Some(own) = own_function(context, name, has_types) {
+    if let Some(own) = own_function(context, name, has_types)? {
         return Ok(own);
     }
     let found = function_named(name)?;

@@ -40,6 +40,7 @@ pub fn add(table: &mut Scalars) {
         .add("greatest(anycompatible...) -> anycompatible", |call| extreme(call, Ordering::Greater))
         .takes_nulls();
     table.add("least(anycompatible...) -> anycompatible", |call| extreme(call, Ordering::Less)).takes_nulls();
+    table.add("domain_waived() -> bool", |call| Ok(call.env.skips_checks.into())).stable();
     // From a domain's name, and that of the check that failed or NULL for its NOT NULL.
     table
         .add("domain_violation(text, text) -> bool", |call| match (&call[0], &call[1]) {

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use pgoutput::{Field, Message, Shape};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 
-use super::horizon::Horizon;
+use super::{horizon::Horizon, transaction::Statement};
 use crate::{
     client::printable,
     import::{inventory::Relation, survey::Tenant},
@@ -19,35 +19,7 @@ use crate::{
 const BATCH_BYTES: usize = 12 << 20;
 /// The cluster would refuse more, so there is no use in holding it.
 const TRANSACTION_BYTES: usize = 64 << 20;
-const MISSED: &str = "no row in ";
 pub const START_OVER: &str = "Drop that database in the cluster, and run this again";
-
-pub struct Statement {
-    sql: String,
-    /// Whether it must give exactly one row.
-    hits_one: bool,
-}
-
-impl Statement {
-    pub fn new(sql: impl Into<String>, hits_one: bool) -> Self {
-        Self { sql: sql.into(), hits_one }
-    }
-
-    /// Adds it to a query. If it misses its row, it fails the transaction with an error that [has](missed_in) `number`.
-    pub fn write(&self, query: &mut String, number: usize) {
-        match self.sql.strip_suffix(';').filter(|_| self.hits_one) {
-            Some(sql) => query.push_str(&format!(
-                "WITH hit AS ({sql}) SELECT ('{MISSED}{number} ' || count(*))::int FROM hit HAVING count(*) <> 1;"
-            )),
-            None => query.push_str(&self.sql),
-        }
-    }
-}
-
-/// The number that a statement was [written](Statement::write) with, if this is its error for a missing row.
-pub fn missed_in(message: &str) -> Option<usize> {
-    message.split_once(&format!("integer: \"{MISSED}"))?.1.split(' ').next()?.parse().ok()
-}
 
 /// No statement touches two databases, so only the order within each matters.
 #[derive(Default)]
@@ -278,7 +250,7 @@ impl<'a> Table<'a> {
         let sql = match settings.is_empty() {
             true => format!("SELECT 1 FROM {} WHERE {condition};", self.name),
             false => {
-                format!("UPDATE {} SET {} WHERE {condition} RETURNING 1;", self.name, settings.join(", "))
+                format!("UPDATE {} SET {} WHERE {condition};", self.name, settings.join(", "))
             }
         };
         Ok(vec![Statement::new(sql, true)])
@@ -288,7 +260,7 @@ impl<'a> Table<'a> {
         let (name, columns) = (&self.name, self.relation.column_list());
         let delete = format!("DELETE FROM {name} WHERE {}", self.condition(old)?);
         let sql = match self.has_key() {
-            true => delete + " RETURNING 1;",
+            true => delete + ";",
             // Only one of several equal rows is to go.
             false => format!(
                 "WITH gone AS ({delete} RETURNING {columns}) {} SELECT * FROM gone OFFSET 1;",

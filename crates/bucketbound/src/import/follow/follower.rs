@@ -15,9 +15,10 @@ use tokio_postgres::{error::SqlState, types::PgLsn};
 
 use super::{
     bookmark::{self, Bookmark},
-    changes::{Batch, Changes, Followed, START_OVER, Statement, missed_in},
+    changes::{Batch, Changes, Followed, START_OVER},
     horizon::Horizon,
     slot,
+    transaction::{Statement, Transaction},
 };
 use crate::{
     client::{
@@ -33,13 +34,9 @@ use crate::{
     },
 };
 
-/// The source has run the triggers and the actions of foreign keys, and sends what they did.
-const OPTIONS: &str =
-    "-c session_replication_role=replica -c TimeZone=UTC -c DateStyle=ISO -c IntervalStyle=postgres";
-/// The cluster takes 250,000 in a query. A transaction with more is sent in several.
-const STATEMENTS_AT_ONCE: usize = 200_000;
-/// It takes 64 MiB, so this leaves room for one more that is large.
-const BYTES_AT_ONCE: usize = 32 << 20;
+/// The source has run the checks, the triggers and the actions of foreign keys, and sends what they did.
+const OPTIONS: &str = "-c session_replication_role=replica -c bucketbound.replica_checks=off \
+    -c TimeZone=UTC -c DateStyle=ISO -c IntervalStyle=postgres";
 const GATHER_FOR: Duration = Duration::from_millis(50);
 /// How often we say how far we are, and let the slot go on though none of our tables was written.
 const REPORT_EVERY: Duration = Duration::from_secs(5);
@@ -226,37 +223,37 @@ impl<'a> Follower<'a> {
     }
 
     async fn commit(&mut self, batch: &Batch<'a>, end: u64) -> Result<()> {
-        let mut queries =
-            vec![format!("BEGIN; SET CONSTRAINTS ALL DEFERRED; {}", self.bookmark.moving_to(end))];
-        let mut count = 0;
-        for (number, (&database, changes)) in batch.databases.iter().enumerate() {
-            // A check or a generated column may call a function that finds another by the search path.
+        let entries = Vec::from_iter(batch.databases.keys().map(|&database| {
+            // A generated column may call a function that finds another by the search path.
             let path = format!("SET LOCAL search_path = {};", escape_identifier(database));
-            let entry = [path, marker::guard(database, self.followed[database].attempt)];
-            for statement in entry.map(|sql| Statement::new(sql, false)).iter().chain(changes) {
-                if count == STATEMENTS_AT_ONCE || queries.last().is_some_and(|it| it.len() > BYTES_AT_ONCE) {
-                    queries.push(String::new());
-                    count = 0;
-                }
-                statement.write(queries.last_mut().expect("it has its opening"), number);
-                count += 1;
-            }
-        }
-        queries.last_mut().expect("it has its opening").push_str("COMMIT");
-        let Err(error) = self.session.in_turn(&Vec::from_iter(queries.iter().map(String::as_str))).await
-        else {
-            return Ok(());
+            [path, marker::guard(database, self.followed[database].attempt)]
+                .map(|sql| Statement::new(sql, false))
+        }));
+        let mut statements =
+            (batch.databases.iter().zip(&entries)).flat_map(|((&database, changes), entry)| {
+                entry.iter().chain(changes).map(move |statement| (database, statement))
+            });
+        let transaction = Transaction {
+            opening: format!("BEGIN; SET CONSTRAINTS ALL DEFERRED; {}", self.bookmark.moving_to(end)),
+            statements: statements.clone().map(|(_, statement)| statement).collect(),
+            is_divisible: batch.transactions > 1,
         };
-        let names = Vec::from_iter(batch.databases.keys().copied());
+        let error = match transaction.commit(&mut self.session).await {
+            Ok(None) => return Ok(()),
+            Ok(Some(missed)) => {
+                let (database, _) = statements.nth(missed).context("no such statement was sent")?;
+                marker::doubt(&self.import.cluster, database, self.followed[database].attempt).await?;
+                bail!("{} lacks a row that the source has changed. {START_OVER}", printable(database));
+            }
+            Err(error) => error,
+        };
         // An earlier try may have committed, and lost its answer.
         if matches!(error, Error::Refused { .. })
             && self.bookmark.still_ours(&self.import.cluster).await?.position == end
         {
             return Ok(());
-        } else if let Some(&database) = missed_in(&error.to_string()).and_then(|number| names.get(number)) {
-            marker::doubt(&self.import.cluster, database, self.followed[database].attempt).await?;
-            bail!("{} lacks a row that the source has changed. {START_OVER}", printable(database));
         }
+        let names = Vec::from_iter(batch.databases.keys().copied());
         ensure!(!error.is(&SqlState::DIVISION_BY_ZERO), bookmark::TAKEN);
         Err(error).with_context(|| {
             format!("cannot apply the source's changes to {:.200}", printable(&names.join(" ")))

@@ -19,6 +19,7 @@ mod cutover;
 mod follower;
 mod horizon;
 mod slot;
+mod transaction;
 
 use std::sync::Arc;
 
