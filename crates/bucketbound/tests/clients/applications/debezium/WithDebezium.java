@@ -43,7 +43,8 @@ public class WithDebezium {
         try (var engine = start(settings); var writer = DriverManager.getConnection(System.getenv("JDBC_URL"))) {
             run("INSERT INTO signals VALUES ('%s', 'execute-snapshot', '{\"data-collections\": [\"public.%<s\"]}')".formatted(table));
             for (long end = System.currentTimeMillis() + 90_000; copied.size() < 90 && System.currentTimeMillis() < end; ) {
-                writer.createStatement().execute("UPDATE " + table + " SET n = n + 1 WHERE id % 10 = 0; SELECT pg_sleep(0.002)");
+                writer.createStatement().execute("UPDATE " + table + " SET n = n + 1 WHERE id % 10 = 0");
+                Thread.sleep(2);
                 for (String text; (text = events.poll()) != null; ) {
                     var event = json.readTree(text).get("payload");
                     int id = event.at("/after/id").asInt();
