@@ -15,4 +15,4 @@ A savepoint now holds spills back only while it is there. So what one block with
 
 **Cost.** Each row that waits has its size added up.
 
-**Tests.** `what_waits_for_the_end_of_a_lone_copy_does_not_limit_its_size` and `a_triggers_handler_does_not_limit_the_size_of_a_lone_copy`.
+**Tests.** `an_after_trigger_does_not_limit_the_size_of_a_lone_copy`, `what_waits_for_the_end_of_a_lone_copy_does_not_limit_its_size` and `a_triggers_handler_does_not_limit_the_size_of_a_lone_copy`.

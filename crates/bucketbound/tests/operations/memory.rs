@@ -211,6 +211,51 @@ async fn scattering(mut options: Options) -> Result<(Cluster, Connection)> {
     Ok((cluster, client))
 }
 
+/// Copies 80 MB into the table `orders` of a small node, and returns what the query then gives.
+async fn after_a_large_copy(definitions: &str, query: &str) -> Result<String> {
+    let dir = tempfile::tempdir()?;
+    let (_cluster, mut client) = scattering(without_latency(dir.path(), 1)).await?;
+    insist(&mut client, definitions).await?;
+    let rows = String::from_iter((0..80_000).map(|id| format!("{id}\t{}\n", "x".repeat(1000))));
+    let copied = loop {
+        match client.copy_in("COPY orders (id, note) FROM STDIN", rows.as_bytes()).await {
+            Err(failure) if failure.code() == Some("40001") => {}
+            copied => break copied?,
+        }
+    };
+    assert_eq!(copied[0].count(), Some(80_000));
+    Ok(ask(&mut client, query).await)
+}
+
+/// Each row refers to the last, and each trigger fires in its row's turn, once that is there.
+#[tokio::test(flavor = "multi_thread")]
+async fn what_waits_for_the_end_of_a_lone_copy_does_not_limit_its_size() -> Result<()> {
+    let definitions = "CREATE TABLE orders (id int PRIMARY KEY, note text, last int DEFAULT 79999 REFERENCES orders);
+        CREATE TABLE seen (turn serial, id int, length int, last int);
+        CREATE FUNCTION watch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
+            INSERT INTO seen (id, length, last) SELECT NEW.id, length(NEW.note), max(id) FROM orders; RETURN NULL; END';
+        CREATE TRIGGER watch AFTER INSERT ON orders FOR EACH ROW EXECUTE FUNCTION watch()";
+    let query =
+        "SELECT count(*) FROM (SELECT *, row_number() OVER (ORDER BY turn) AS place FROM seen) numbered
+        WHERE (id + 1, length, last) = (place, 1000, 79999)";
+    assert_eq!(after_a_large_copy(definitions, query).await?, "80000");
+    Ok(())
+}
+
+/// The blocks from row 30,000 on are undone. Two of those, and two that stay, write more than is spilt at once.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_triggers_handler_does_not_limit_the_size_of_a_lone_copy() -> Result<()> {
+    let definitions = "CREATE TABLE orders (id int PRIMARY KEY, note text);
+        CREATE TABLE kinds (id int PRIMARY KEY); CREATE TABLE tries (LIKE orders);
+        CREATE FUNCTION sort() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
+            INSERT INTO tries SELECT NEW.id, NEW.note FROM generate_series(1, CASE WHEN NEW.id % 20000 = 0 THEN 9000 ELSE 1 END);
+            INSERT INTO kinds VALUES (NEW.id % 30000); RETURN NEW; EXCEPTION WHEN unique_violation THEN RETURN NEW; END';
+        CREATE TRIGGER sort BEFORE INSERT ON orders FOR EACH ROW WHEN (NEW.id % 100 = 0) EXECUTE FUNCTION sort()";
+    let query = "SELECT count(*) || ' ' || max(id) FROM tries JOIN orders USING (id, note)";
+    assert_eq!(after_a_large_copy(definitions, query).await?, format!("{} 29900", 2 * 9000 + 298));
+    Ok(())
+}
+
 /// Such keys make SQLite write many of the index's pages again just as they were.
 async fn load_scattered_keys(options: Options) -> Result<()> {
     let (cluster, mut client) = scattering(options).await?;

@@ -43,13 +43,28 @@ impl Definer<'_> {
         }
         let roots =
             self.catalog.tables.iter().filter(|table| table.is_partitioned() && table.parent().is_none());
-        for id in Vec::from_iter(roots.flat_map(|root| self.catalog.downwards(root)).map(|table| table.id)) {
+        let tables =
+            Vec::from_iter(roots.flat_map(|root| self.catalog.downwards(root)).map(|table| table.id));
+        for &id in &tables {
             self.inherit(id, false)?;
             if self.catalog.table(id).is_partitioned() {
                 self.check_partitioned(self.catalog.table(id))?;
             }
         }
+        tables.into_iter().rev().for_each(|id| self.pass_up_incomplete(id));
         Ok(())
+    }
+
+    /// An index is incomplete if one that it has adopted is.
+    fn pass_up_incomplete(&mut self, id: Id) {
+        let table = self.catalog.table(id);
+        let originals =
+            Vec::from_iter(table.partitioning.incomplete.iter().filter_map(|&own| table.original_of(own)));
+        let Some(parent) = table.parent() else { return };
+        for original in originals {
+            let incomplete = &mut self.catalog.table_mut(parent).partitioning.incomplete;
+            incomplete.extend((!incomplete.contains(&original)).then_some(original));
+        }
     }
 
     /// Each partition keeps its constraints by itself, so none may concern rows of two.
@@ -128,7 +143,7 @@ impl Definer<'_> {
             } else if self.is_only {
                 self.catalog.table_mut(parent.id).partitioning.incomplete.push(index.id);
             } else {
-                self.inherit_index(id, index)?;
+                self.inherit_index(id, index, is_new)?;
             }
         }
         parent.foreign_keys.iter().try_for_each(|key| self.inherit_foreign_key(id, key))?;
@@ -187,10 +202,13 @@ impl Definer<'_> {
         if original.validated && !own.validated { self.validate(id, &original.name) } else { Ok(()) }
     }
 
-    fn inherit_index(&mut self, id: Id, original: &Index) -> Result<()> {
+    fn inherit_index(&mut self, id: Id, original: &Index, is_new: bool) -> Result<()> {
         let table = self.catalog.table(id);
+        // A new partition must not spoil a complete index, and a unique one must hold at once.
+        let takes_incomplete = !is_new && !original.is_unique();
         let is_free = |own: &Index| {
-            table.original_of(own.id).is_none() && !table.partitioning.incomplete.contains(&own.id)
+            table.original_of(own.id).is_none()
+                && (takes_incomplete || !table.partitioning.incomplete.contains(&own.id))
         };
         if let Some(own) = table.indexes.iter().find(|own| is_free(own) && is_like(own, original)) {
             self.link(id, own.id, original.id);

@@ -217,6 +217,14 @@ fn unrecognized<T>(right: &str) -> Result<T> {
     fail!(INVALID_PARAMETER, "unrecognized privilege type: \"{right}\"")
 }
 
+/// Whether PostgreSQL keeps this table of the catalogs from PUBLIC.
+fn is_closed_catalog(object: Id) -> bool {
+    const CLOSED: &str = "pg_authid pg_backend_memory_contexts pg_config pg_file_settings pg_hba_file_rules \
+        pg_ident_file_mappings pg_largeobject pg_replication_origin_status pg_shadow pg_shmem_allocations pg_statistic \
+        pg_statistic_ext_data pg_subscription pg_user_mapping";
+    table::ALL.iter().any(|it| it.oid == object && CLOSED.split(' ').any(|name| name == it.name))
+}
+
 fn has_privilege(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     let (what, actor, object) =
         (arguments[0].text(), &context.asked_role(arguments[1].text())?, id(&arguments[2..]));
@@ -224,6 +232,7 @@ fn has_privilege(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     let (relation, is_system) =
         (context.catalog.find_id(object), table::ALL.iter().any(|it| it.oid == object));
     let on_relation = match relation {
+        _ if is_closed_catalog(object) && !actor.is_superuser() => Allowed::empty(),
         _ if is_system && !actor.is_superuser() => Allowed::SELECT,
         Some(Relation::Sequence(_)) if !actor.is_superuser() => authority.held(object, Kind::Sequence),
         _ => authority.held(object, Kind::Table),

@@ -362,3 +362,8 @@ SELECT first_of(lend('c', $$ SELECT has_table_privilege('t', 'select')::text $$)
 SELECT first_of(lend('c', 'SELECT counted()'))
 ? SELECT first_of(lend('c', 'SELECT who FROM t', 1))
 RESET ROLE
+
+## Some catalogs are not everyone's to read (connected to it)
+CREATE ROLE ca_reader
+SELECT name, has_table_privilege('ca_reader', name, 'SELECT'), has_table_privilege(name, 'SELECT') FROM unnest('{pg_class,pg_roles,pg_authid,pg_config,pg_file_settings,
+  pg_hba_file_rules,pg_largeobject,pg_replication_origin_status,pg_shadow,pg_statistic,pg_statistic_ext_data,pg_subscription,pg_user_mapping}'::text[]) name
