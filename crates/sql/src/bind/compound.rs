@@ -53,6 +53,9 @@ impl Binder<'_> {
             } else {
                 result.rest.truncate(result.rest.len() - end.len());
             }
+            for (field, right) in result.outputs.iter_mut().zip(&right.outputs) {
+                if operator == "EXCEPT" { field.close_inlets() } else { field.add_inlets_of(right) }
+            }
             let term = format!(" {operator} {}{end}", right.sql());
             result.rest += &term;
             (result.volatility, result.is_sorted) = (self.volatility, is_sorted);

@@ -164,6 +164,9 @@ impl Binder<'_> {
             [(&mut left, kind.keeps_right), (&mut right, kind.keeps_left)].into_iter().filter(|it| it.1)
         {
             make_nullable(side)?;
+            if kind.keeps_left && kind.keeps_right {
+                side.relations.iter_mut().flat_map(|it| &mut it.fields).for_each(Field::close_inlets);
+            }
         }
 
         let (mut merged, mut conditions) = (Vec::<Field>::new(), Vec::new());
@@ -346,8 +349,9 @@ impl Binder<'_> {
         {
             member.references += usize::from(is_row_by_row || !matches!(member.rows, Rows::Inlined(..)));
             let is_sorted = member.is_sorted;
-            let (fields, rows, outline) =
+            let (mut fields, rows, outline) =
                 (member.fields.clone(), member.rows.clone(), member.outline.clone());
+            fields.iter_mut().for_each(Field::close_inlets);
             self.constants.found.extend(outline);
             let behind = Vec::from_iter(fields.iter().map(|field| field.behind.clone()));
             let source = self.new_source();
@@ -486,6 +490,7 @@ impl Binder<'_> {
         (self.view_sources, self.through) = (outer, through);
         if view.is_set("security_barrier") && !self.is_outline {
             source.sql = barrier::around(&source.sql, None, "1");
+            source.fields.iter_mut().for_each(Field::guard_inlets);
         }
         set_sources(&mut source.fields, id);
         for (position, (field, column)) in source.fields.iter_mut().zip(&view.columns).enumerate() {

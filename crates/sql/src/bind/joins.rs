@@ -65,8 +65,10 @@ pub struct Entry {
 /// One operand of the ANDs of a WHERE or an ON. None is volatile.
 pub struct Condition {
     pub sql: String,
-    sides: Option<[Typed; 2]>,
+    pub sides: Option<[Typed; 2]>,
     pub stands: Stands,
+    /// It has a subquery that is not just a value.
+    pub searches: bool,
 }
 
 #[derive(Clone, PartialEq)]
@@ -163,7 +165,12 @@ impl Binder<'_> {
             condition.sql += &format!("/*{}*/", self.new_source());
         }
         let sides = equality.map(|(_, sides)| sides);
-        self.joins.conditions.push(Condition { sql: condition.sql.clone(), sides, stands: Stands::Where });
+        self.joins.conditions.push(Condition {
+            sql: condition.sql.clone(),
+            sides,
+            stands: Stands::Where,
+            searches: false,
+        });
     }
 
     /// SQLite first tests the conditions whose columns an index holds. So one that could go before its guards is made
@@ -560,7 +567,7 @@ impl Joins {
     }
 
     /// What WHERE says that a column equals, if that reads no row.
-    fn value_of(&self, column: &Typed) -> Option<&Typed> {
+    pub fn value_of(&self, column: &Typed) -> Option<&Typed> {
         let sides =
             self.conditions.iter().filter(|it| it.stands == Stands::Where).filter_map(|it| it.sides.as_ref());
         let mut pairs = sides.flat_map(|[left, right]| [(left, right), (right, left)]);
@@ -572,7 +579,7 @@ impl Joins {
 
 impl Condition {
     /// Whether a row of the entry that fails it can be left out before any join.
-    fn filters(&self, entry: &Entry) -> bool {
+    pub fn filters(&self, entry: &Entry) -> bool {
         match &self.stands {
             Stands::Where | Stands::InnerJoin => !entry.is_nullable,
             Stands::LeftJoin(right) => right == alias(&entry.sql),

@@ -21,6 +21,7 @@ mod from_json;
 mod function;
 mod hidden;
 mod in_place;
+mod inlets;
 mod inline;
 mod insert;
 mod interpreted;

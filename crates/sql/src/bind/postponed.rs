@@ -11,7 +11,7 @@ use super::{Binder, Field, SQL_BYTES_PER_STEP, Typed, query::Query, scope::Kind}
 const MOST_COLUMNS: usize = 500;
 
 /// Where it names a column of a source that it does not define itself.
-fn outer_columns(sql: &str) -> Vec<Range<usize>> {
+pub fn outer_columns(sql: &str) -> Vec<Range<usize>> {
     account::charge(sql.len() / SQL_BYTES_PER_STEP);
     let is_in_word = |letter: char| letter.is_ascii_alphanumeric() || matches!(letter, '_' | '$');
     let end_of_token = |start: usize| match sql[start..].chars().next() {

@@ -121,11 +121,15 @@ pub fn seen_as(source: &str, outputs: &[Field]) -> Vec<Field> {
     let seen = |(at, field): (usize, &Field)| match field.value.ty {
         // What may stand in for it is right only in its own select list.
         Type::Unknown => Field { stand_in: None, ..field.clone() },
-        _ => Field {
-            copied_bytes: field.copied_bytes + field.value.sql.len(),
-            source: field.source,
-            ..Field::new(&field.name, field.value.moved_to(format!("{source}.c{at}")))
-        },
+        _ => {
+            let mut seen = Field {
+                copied_bytes: field.copied_bytes + field.value.sql.len(),
+                source: field.source,
+                ..Field::new(&field.name, field.value.moved_to(format!("{source}.c{at}")))
+            };
+            seen.add_inlets_of(field);
+            seen
+        }
     };
     outputs.iter().enumerate().map(seen).collect()
 }
@@ -223,6 +227,7 @@ impl Binder<'_> {
         if limit.is_none() && offset.is_none() {
             return Ok(query);
         }
+        query.outputs.iter_mut().for_each(Field::close_inlets);
         // PostgreSQL draws for the rows that it skips.
         if offset.is_some() && query.volatility == Volatility::Effectful {
             query = self.fenced(query);

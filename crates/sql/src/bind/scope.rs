@@ -40,6 +40,7 @@ pub struct Field {
     /// For an output of a SELECT, what may take its place if it is [not read](super::unread).
     pub(super) stand_in: Option<&'static str>,
     pub(super) behind: Option<Box<super::constants::Behind>>,
+    pub(super) inlets: super::inlets::Inlets,
 }
 
 impl Field {
@@ -57,6 +58,7 @@ impl Field {
             is_barred: false,
             stand_in: None,
             behind: None,
+            inlets: Default::default(),
         }
     }
 
@@ -257,6 +259,7 @@ pub fn table_fields(table: &Table, place: Place) -> Vec<Field> {
         whole: false,
         is_barred: false,
         stand_in: None,
+        inlets: Default::default(),
         behind: None,
     };
     table.live_columns().map(field).collect()

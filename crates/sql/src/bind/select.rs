@@ -166,6 +166,7 @@ impl Binder<'_> {
             && (outputs_aggregate || !self.has_limit);
         // After the outputs, as in PostgreSQL: a parameter gets its type where it is first met.
         let (mut filter, mut grouping) = (self.where_clause(filter)?, group);
+        self.fill_inlets(&mut from)?;
         let (guard, locked) = (self.guard(&filter), std::mem::take(&mut self.joins.locked));
         let scope = self.scope();
         let (shows_order, generates) =
@@ -255,6 +256,14 @@ impl Binder<'_> {
             outputs.iter_mut().for_each(|field| field.stand_in = Some(stand_in));
             order.iter().filter_map(|key| key.output).for_each(|at| outputs[at].stand_in = None);
         }
+        let scope = self.scope();
+        let (keys, spans_rows) =
+            (if grouped { scope.keys.clone() } else { Default::default() }, scope.windowed);
+        let decides = |at, field: &Field| {
+            let is_key = distinct_on.is_empty() || distinct_on.iter().any(|key| key.output == Some(at));
+            is_key && !spans_rows && (!grouped || keys.contains(&field.value.sql))
+        };
+        self.open_inlets((!from.is_empty()).then_some(&mut filter), &mut outputs, decides);
         let from = if from.is_empty() { String::new() } else { format!(" FROM {}", from.join(", ")) };
         let mut query = Query {
             at_most_one_row,

@@ -13,8 +13,10 @@
 //! | WHERE or ON | Once for each row that passes the other conditions | [`Binder::filter`] |
 //! | AND or OR | Only if the operands before it leave the answer open | [`short_circuit`] |
 //!
+//! A reader's conditions on a subquery's other columns are [taken into it](super::inlets).
 //! Where no such form exists, the statement is [refused](unrepeatable).
 
+use ::syntax::walk::{Met, Walk};
 use sqlparser::ast::{self, BinaryOperator, Expr};
 use values::{Result, SqlError, Volatility};
 
@@ -180,6 +182,11 @@ impl Binder<'_> {
                     }
                 }
                 self.note_condition(&mut condition);
+                if let Some(noted) = self.joins.conditions.last_mut().filter(|it| it.sql.contains("SELECT "))
+                {
+                    noted.searches = conjunct.has(|part| matches!(part, Met::Query(_)))
+                        && !conjunct.has(|part| matches!(part, Met::Expr(Expr::Subquery(_))));
+                }
                 if self.row_calls > row_calls {
                     computing.push((condition, self.used[used..].to_vec()));
                 } else {

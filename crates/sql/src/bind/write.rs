@@ -570,7 +570,9 @@ impl<'a> Binder<'a> {
 
         let scope = Scope::new(names.clone(), Clause::UPDATE);
         let ((mut filter, (assigned, values)), _) = self.within(scope, |binder| {
-            Ok((binder.where_clause(filter)?, binder.assignments(&changed, assignments)?))
+            let filter = binder.where_clause(filter)?;
+            binder.fill_inlets(&mut from)?;
+            Ok((filter, binder.assignments(&changed, assignments)?))
         })?;
         self.speed_up_joins(from.iter_mut().chain([&mut filter]).collect())?;
         if !conditions.is_empty() {

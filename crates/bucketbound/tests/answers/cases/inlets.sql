@@ -1,0 +1,80 @@
+## A subquery has effects only for the rows that its reader's conditions leave (connected to it)
+CREATE TABLE accounts (id int PRIMARY KEY, kind text); INSERT INTO accounts VALUES (1, 'a'), (2, 'a'), (3, 'b'), (4, 'c'), (5, NULL)
+CREATE TABLE owners (id int PRIMARY KEY); INSERT INTO owners VALUES (2), (3); CREATE TABLE charges (id int); CREATE TABLE receipts (id int, paid int)
+CREATE FUNCTION debit(who int) RETURNS int LANGUAGE sql AS 'INSERT INTO charges VALUES (who) RETURNING id'
+CREATE SEQUENCE bills; CREATE VIEW billed AS SELECT id, nextval('bills') FROM accounts
+CREATE VIEW guarded WITH (security_barrier) AS SELECT id, nextval('bills') FROM accounts WHERE id <> 1
+SELECT * FROM (SELECT id, kind, debit(id) AS paid FROM accounts) s WHERE id = 2
+DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT id, kind, debit(id) AS paid FROM accounts) s WHERE id > 2 AND paid < 5
+DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT id, kind, debit(id) AS paid FROM accounts) s WHERE id % 2 = 0
+DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT id, kind, debit(id) AS paid FROM accounts) s WHERE id = 1 OR kind = 'c'
+DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT id, kind, debit(id) AS paid FROM accounts) s WHERE id = 1 OR paid = 2
+DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT id, kind, debit(id) AS paid FROM accounts) s WHERE id = ANY ('{1,3}')
+DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT id, kind, debit(id) AS paid FROM accounts) s WHERE upper(kind) LIKE 'B%'
+DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT id, kind, debit(id) AS paid FROM accounts) s WHERE id = (SELECT max(id) FROM owners)
+DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT id, kind, debit(id) AS paid FROM accounts) s WHERE kind IS NULL
+DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT id + 1 AS n, paid FROM (SELECT id, kind, debit(id) AS paid FROM accounts) s) t WHERE n = 3
+DELETE FROM charges RETURNING id
+SELECT * FROM billed WHERE id = 2
+DELETE FROM charges RETURNING id
+SELECT * FROM guarded WHERE id = 2
+DELETE FROM charges RETURNING id
+SELECT * FROM guarded WHERE 10 / (id - 1) = 10
+DELETE FROM charges RETURNING id
+SELECT * FROM owners o JOIN (SELECT id, kind, debit(id) AS paid FROM accounts) s ON s.id = o.id WHERE o.id = 2
+DELETE FROM charges RETURNING id
+SELECT * FROM owners o JOIN (SELECT id, kind, debit(id) AS paid FROM accounts) s USING (id) WHERE id = 2
+DELETE FROM charges RETURNING id
+SELECT * FROM owners o LEFT JOIN (SELECT id, kind, debit(id) AS paid FROM accounts) s ON s.id = o.id WHERE s.id = 2
+DELETE FROM charges RETURNING id
+SELECT * FROM owners o LEFT JOIN (SELECT id, kind, debit(id) AS paid FROM accounts) s ON s.id = o.id AND s.kind = 'a'
+DELETE FROM charges RETURNING id
+SELECT * FROM owners o LEFT JOIN (SELECT id, kind, debit(id) AS paid FROM accounts) s ON s.id = o.id WHERE s.kind IS NULL
+DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT s.* FROM owners o LEFT JOIN (SELECT id, kind, debit(id) AS paid FROM accounts) s ON s.id = o.id) t WHERE kind IS NULL
+DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT id, kind, debit(id) AS paid FROM accounts) s LEFT JOIN owners o ON s.id = o.id AND s.id = 2
+DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT id, kind, debit(id) AS paid FROM accounts) s FULL JOIN owners o ON s.id = o.id WHERE coalesce(s.id, 0) = 0
+DELETE FROM charges RETURNING id
+SELECT o.id, (SELECT paid FROM (SELECT id, kind, debit(id) AS paid FROM accounts) s WHERE s.id = o.id) FROM owners o
+DELETE FROM charges RETURNING id
+SELECT * FROM ((SELECT id, kind, debit(id) AS paid FROM accounts) UNION ALL SELECT id, 'z', debit(-id) FROM owners UNION ALL (SELECT id, kind, debit(id) AS paid FROM accounts)) s WHERE id = 2
+DELETE FROM charges RETURNING id
+SELECT * FROM ((SELECT id, kind, debit(id) AS paid FROM accounts) UNION SELECT id, 'z', debit(-id) FROM owners) s WHERE id = 2
+DELETE FROM charges RETURNING id
+SELECT * FROM ((SELECT id, kind, debit(id) AS paid FROM accounts) EXCEPT SELECT id, 'z', debit(-id) FROM owners) s WHERE id = 2
+DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT id, debit(id) FROM accounts LIMIT 2) s WHERE id > 1
+DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT id, debit(id) FROM accounts OFFSET 0) s WHERE id = 2
+DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT kind, debit(max(id)), count(*) FROM accounts GROUP BY kind) s WHERE kind = 'a' AND count > 1
+DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT DISTINCT kind, debit(length(kind)) FROM accounts) s WHERE kind = 'a'
+DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT id, debit(id), count(*) OVER () FROM accounts) s WHERE id = 2
+DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT DISTINCT ON (kind) * FROM (SELECT id, kind, debit(id) AS paid FROM accounts) s ORDER BY kind, id) t WHERE id = 2
+DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT id, debit(id) FROM accounts WHERE id <> 1) s WHERE 10 / (id - 1) = 10
+DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT id FROM accounts WHERE debit(id) > 0) s WHERE id = 2
+DELETE FROM charges RETURNING id
+WITH s AS (SELECT id, kind, debit(id) AS paid FROM accounts) SELECT * FROM s WHERE id = 2
+DELETE FROM charges RETURNING id
+UPDATE owners o SET id = s.id FROM (SELECT id, kind, debit(id) AS paid FROM accounts) s WHERE s.id = o.id AND o.id = 2
+DELETE FROM charges RETURNING id
+INSERT INTO receipts SELECT id, paid FROM (SELECT id, kind, debit(id) AS paid FROM accounts) s WHERE id = 2
+DELETE FROM charges RETURNING id
+SELECT * FROM owners o LEFT JOIN (SELECT id, debit(id) FROM accounts) s ON s.id = o.id WHERE coalesce(s.id, 0) = 0
+DELETE FROM charges RETURNING id
