@@ -12,6 +12,8 @@ use anyhow::{Context, Result, ensure};
 use crate::{Mistake, Programs};
 
 const SEEDS: &str = "0..500";
+/// At least this many are compared, for a mistake that is made [beside](Mistake::beside) another.
+const SEEDS_BESIDE: u64 = 32;
 /// Most mistakes are caught in their first few seeds, so the cores are better spent on several mistakes at once.
 const THREADS_EACH: usize = 4;
 
@@ -37,6 +39,7 @@ impl Programs {
     fn command(&self, target: &str, mistake: Option<&Mistake>) -> Command {
         let mut command = Command::new(&self.0[target]);
         command.env("MISTAKE", mistake.map_or("", |mistake| &mistake.name));
+        command.env("BESIDE", mistake.and_then(|mistake| mistake.beside.as_deref()).unwrap_or_default());
         command
     }
 
@@ -66,6 +69,18 @@ impl Programs {
         let seeds = format!("{seed}..{}", seed + 1);
         let control = self.simulator(None).args(["--story", story, "--seeds", &seeds]).output()?;
         ensure!(control.status.success(), "seed {seed} fails with no mistake switched on");
+        if let Some(other) = &mistake.beside {
+            let seeds = format!("0..{}", SEEDS_BESIDE.max(seed + 1));
+            let failures = |simulator: &mut Command| {
+                let said = simulator.args(["--story", story, "--seeds", &seeds]).output()?.stdout;
+                anyhow::Ok(
+                    String::from_utf8_lossy(&said).lines().filter(|it| it.starts_with("seed ")).count(),
+                )
+            };
+            let alone = failures(self.simulator(None).env("BESIDE", other))?;
+            let both = failures(&mut self.simulator(Some(mistake)))?;
+            ensure!(both > 2 * alone, "{both} of seeds {seeds} fail, and {alone} with only {other}");
+        }
         Ok(seed)
     }
 

@@ -45,6 +45,8 @@ pub struct Mistake {
     pub story: Option<String>,
     /// An integration test that must fail, as its target and its name.
     test: Option<(String, String)>,
+    /// Another mistake that is made too, because its rule would make up for this one's. Alone, it must fail under half as many seeds.
+    beside: Option<String>,
     /// By crate.
     edits: BTreeMap<String, Vec<String>>,
 }
@@ -73,6 +75,9 @@ pub fn all() -> Result<Vec<Mistake>> {
         }
     }
     ensure!(!all.is_empty(), "no mistakes were found");
+    for other in all.values().filter_map(|mistake| mistake.beside.as_ref()) {
+        ensure!(all.contains_key(other), "no mistake is named {other}");
+    }
     Ok(all.into_values().collect())
 }
 

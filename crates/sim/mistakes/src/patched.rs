@@ -19,8 +19,9 @@ use crate::{
 /// What `BROKEN` calls. It is appended to the root of every crate that is edited.
 const SWITCH: &str = r#"
 fn broken(name: &str) -> bool {
-    static MISTAKE: std::sync::OnceLock<Option<String>> = std::sync::OnceLock::new();
-    MISTAKE.get_or_init(|| std::env::var("MISTAKE").ok()).as_deref() == Some(name)
+    static MISTAKE: std::sync::OnceLock<[String; 2]> = std::sync::OnceLock::new();
+    let read = || ["MISTAKE", "BESIDE"].map(|variable| std::env::var(variable).unwrap_or_default());
+    MISTAKE.get_or_init(read).iter().any(|made| made == name)
 }
 "#;
 
