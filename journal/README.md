@@ -402,6 +402,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A panic in one statement stopped the node, and then each next owner](bug-a-statement-stops-the-node.md) | fixed |
 | sql | [A stopped logarithm never ended](bug-a-stopped-logarithm-never-ended.md) | fixed |
 | sql | [A stored definition changed its meaning, by the search path or after a rename](bug-a-stored-definition-changed-its-meaning.md) | fixed |
+| sql | [A subquery charged accounts that its reader left out](bug-a-subquery-charged-rows-that-were-filtered-out.md) | fixed |
 | sql | [A syntax error that only the binder found came after a commit](bug-a-syntax-error-of-the-binder-followed-a-commit.md) | fixed |
 | sql | [A session's temporary schema was taken for a database](bug-a-temporary-schema-was-taken-for-a-database.md) | fixed |
 | sql | [A trigger's WHEN was read by each writer's settings](bug-a-triggers-condition-changed-its-meaning.md) | fixed |
