@@ -2,8 +2,9 @@
 CREATE TABLE accounts (id int PRIMARY KEY, kind text); INSERT INTO accounts VALUES (1, 'a'), (2, 'a'), (3, 'b'), (4, 'c'), (5, NULL)
 CREATE TABLE owners (id int PRIMARY KEY); INSERT INTO owners VALUES (2), (3); CREATE TABLE charges (id int); CREATE TABLE receipts (id int, paid int)
 CREATE FUNCTION debit(who int) RETURNS int LANGUAGE sql AS 'INSERT INTO charges VALUES (who) RETURNING id'
-CREATE SEQUENCE bills; CREATE VIEW billed AS SELECT id, nextval('bills') FROM accounts
-CREATE VIEW guarded WITH (security_barrier) AS SELECT id, nextval('bills') FROM accounts WHERE id <> 1
+CREATE FUNCTION share(who int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 12 / (4 - who); END'
+CREATE VIEW billed AS SELECT id, share(id) FROM accounts
+CREATE VIEW guarded WITH (security_barrier) AS SELECT id, share(id) FROM accounts WHERE id <> 1
 SELECT * FROM (SELECT id, kind, debit(id) AS paid FROM accounts) s WHERE id = 2
 DELETE FROM charges RETURNING id
 SELECT * FROM (SELECT id, kind, debit(id) AS paid FROM accounts) s WHERE id > 2 AND paid < 5
@@ -28,7 +29,7 @@ SELECT * FROM billed WHERE id = 2
 DELETE FROM charges RETURNING id
 SELECT * FROM guarded WHERE id = 2
 DELETE FROM charges RETURNING id
-SELECT * FROM guarded WHERE 10 / (id - 1) = 10
+SELECT * FROM guarded WHERE id::text = '2' OR id + 1 = 3
 DELETE FROM charges RETURNING id
 SELECT * FROM owners o JOIN (SELECT id, kind, debit(id) AS paid FROM accounts) s ON s.id = o.id WHERE o.id = 2
 DELETE FROM charges RETURNING id
