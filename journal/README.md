@@ -447,6 +447,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [Names of the system's hid a user's own, and the other way round](bug-the-systems-names-hid-a-users.md) | fixed |
 | sql | [Three slips in the fixes for constants, `lag` and joined names](bug-three-slips-in-the-fixes-for-answers.md) | fixed |
 | sql | [Triggers and functions ran too often, too seldom, or as the wrong user](bug-triggers-and-calls-ran-in-the-wrong-context.md) | fixed |
+| sql | [Triggers saw the wrong rows of their own statement](bug-triggers-saw-the-wrong-rows-of-their-statement.md) | fixed |
 | sql | [An index was made twice, and closed catalogs were shown as open](bug-two-listed-differences-of-indexes-and-rights.md) | fixed |
 | sql | [Two locks were accepted and excluded nobody](bug-two-locks-exclude-nobody.md) | fixed |
 | sql | [Two transactions shared a `txid_current()`](bug-two-transactions-shared-a-number.md) | fixed |

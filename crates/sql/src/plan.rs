@@ -54,6 +54,9 @@ pub struct Plan {
     pub locked: Vec<(Id, Vec<Type>)>,
     /// It calls a VOLATILE function that reads a table, and so sees writes that are later than the statement.
     pub reads_afresh: bool,
+    pub is_volatile: bool,
+    /// The tables that it reads other than through such a function.
+    pub snapshot_reads: Vec<Id>,
     /// Its text holds a constant whose meaning depends on the time zone.
     pub reads_in_zone: bool,
     /// It calls `setval`.
@@ -434,6 +437,8 @@ pub struct Triggered {
     pub shape: Arc<crate::variables::Shape>,
     /// Whether one comes before each row, and so may change any column.
     pub edits_rows: bool,
+    /// Those of it and its partitions whose WHEN may read a table that the statement changes meanwhile.
+    pub judged_ahead: Vec<Id>,
     /// It stands for a view, and so stores nothing.
     pub is_view: bool,
     /// The events whose rows go into transition tables.
@@ -444,6 +449,10 @@ pub struct Triggered {
 }
 
 impl Writer {
+    pub fn judged_ahead(&self) -> &[Id] {
+        self.triggered.as_ref().map_or(&[], |it| &it.judged_ahead)
+    }
+
     pub fn is_edited(&self) -> bool {
         self.triggered.as_ref().is_some_and(|it| it.edits_rows)
     }

@@ -1,5 +1,6 @@
 //! Volatile calls in every position of a statement, from `generator/volatile.txt`. Each must be evaluated as
-//! often as PostgreSQL evaluates it. `ROUNDS` and `SEED` are as for the other generated tests.
+//! often as PostgreSQL evaluates it. And triggers that must see what they see there, from `generator/sights.txt`.
+//! `ROUNDS` and `SEED` are as for the other generated tests.
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -19,8 +20,8 @@ enum Outcome {
     Different(String),
 }
 
-async fn round(mut pair: Pair, seed: u64) -> Result<Vec<Outcome>> {
-    let mut rules = Rules::new(include_str!("generator/volatile.txt"), seed);
+async fn round(mut pair: Pair, grammar: &str, seed: u64) -> Result<Vec<Outcome>> {
+    let mut rules = Rules::new(grammar, seed);
     for sql in rules.draw("setup") {
         pair.ours.run(&sql).await?;
         pair.real.run(&sql).await?;
@@ -42,9 +43,19 @@ async fn round(mut pair: Pair, seed: u64) -> Result<Vec<Outcome>> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn volatile_calls_are_evaluated_as_often_as_in_postgres() -> Result<()> {
+    compare(include_str!("generator/volatile.txt"), 32, 50).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn triggers_see_as_much_of_their_statement_as_in_postgres() -> Result<()> {
+    compare(include_str!("generator/sights.txt"), 12, 6).await
+}
+
+/// One step in `steps_per_refusal` may be refused.
+async fn compare(grammar: &'static str, rounds: u64, steps_per_refusal: usize) -> Result<()> {
     let (servers, first) = (Servers::start().await?, setting("SEED", 0));
-    let rounds = stream::iter(first..first + setting("ROUNDS", 32))
-        .map(|seed| servers.undisturbed(seed, async move |pair| round(pair, seed).await));
+    let rounds = stream::iter(first..first + setting("ROUNDS", rounds))
+        .map(|seed| servers.undisturbed(seed, async move |pair| round(pair, grammar, seed).await));
     let outcomes = rounds.buffer_unordered(16).try_concat().await?;
     let (total, mut refused, mut different) = (outcomes.len(), Vec::new(), Vec::new());
     for outcome in outcomes {
@@ -62,6 +73,6 @@ async fn volatile_calls_are_evaluated_as_often_as_in_postgres() -> Result<()> {
     different.iter().take(setting("EXAMPLES", 10) as usize).for_each(|report| println!("{report}"));
     println!("{total} steps, {} refused, {count} different", refused.len());
     assert!(different.is_empty(), "some steps got other answers");
-    assert!(refused.len() <= total / 50, "too much was refused");
+    assert!(refused.len() <= total / steps_per_refusal, "too much was refused");
     Ok(())
 }

@@ -630,6 +630,8 @@ pub fn plan(
         combines_rows: plan.combines_rows,
         table_locks: if runs { plan.table_locks.clone() } else { Vec::new() },
         reads_afresh: false,
+        is_volatile: plan.is_volatile,
+        snapshot_reads: plan.snapshot_reads.clone(),
         reads_in_zone: plan.reads_in_zone,
         sets_sequence: runs && plan.sets_sequence,
         takes_oid: plan.takes_oid,
@@ -729,6 +731,13 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         }
     }
     binder.demands.shows_rights |= binder.catalog_reads > 0;
+    let mut snapshot_reads = binder.reads.clone();
+    for table in &binder.reads_afresh {
+        account::spend(snapshot_reads.len() / 16)?;
+        if let Some(at) = snapshot_reads.iter().rposition(|it| it == table) {
+            snapshot_reads.swap_remove(at);
+        }
+    }
     let plan = Plan {
         parameters,
         pinned,
@@ -747,6 +756,8 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         table_locks: binder.table_locks,
         reads_afresh: !binder.reads_afresh.is_empty()
             || interpreted::has_volatile(binder.catalog, &binder.interpreted),
+        is_volatile: binder.volatility.is_volatile(),
+        snapshot_reads,
         reads_in_zone: binder.reads_in_zone,
         sets_sequence: binder.sets_sequence,
         takes_oid: binder.takes_oid && binder.catalog_reads == 0,

@@ -1,11 +1,14 @@
 //! What is planned for a table's triggers.
 
+use std::collections::BTreeSet;
+
 use catalog::{
-    Catalog, Part, STORED_PATH, Table,
+    Catalog, Id, Part, STORED_PATH, Table,
     trigger::{Moment, Trigger},
 };
 use sqlparser::ast::{self, Expr, SelectItem, SetExpr};
 use syntax::{
+    lexer::{Kind, Lexer},
     plpgsql::Conflict,
     walk::{Met, Walk},
 };
@@ -33,11 +36,53 @@ impl Binder<'_> {
         functions.any(|it| self.names_code(&it.query, writes))
     }
 
+    /// The names in these texts, and in the functions and views that those may lead to.
+    fn names_behind<'t>(&'t self, mut texts: Vec<&'t str>) -> Result<BTreeSet<String>> {
+        let mut names = BTreeSet::new();
+        while let Some(text) = texts.pop() {
+            let tokens = Lexer::new(text).all().unwrap_or_default();
+            for token in tokens.iter().filter(|it| matches!(it.kind, Kind::Word(_) | Kind::QuotedName)) {
+                let name = syntax::cursor::name(text, token).to_string();
+                if names.contains(&name) {
+                    continue;
+                }
+                account::spend(1 + (self.catalog.objects().count() + self.catalog.views.len()) / 8)?;
+                let objects = self.catalog.objects().filter(|it| it.name == name);
+                texts.extend(objects.filter_map(|it| Some(&*it.as_function()?.query)));
+                texts.extend(self.catalog.views.iter().filter(|it| it.name == name).map(|it| &*it.query));
+                names.insert(name);
+            }
+        }
+        Ok(names)
+    }
+
+    /// A guess from names, since judging ahead keeps a load from streaming. A read that it misses is refused when it comes.
+    fn judged_ahead(&self, table: &Table) -> Result<Vec<Id>> {
+        let catalog = self.catalog;
+        let holds = |whole: &Table, part: &Table| catalog.downwards(whole).iter().any(|it| it.id == part.id);
+        let mut found = Vec::new();
+        for trigger in catalog.downwards(table).into_iter().flat_map(|it| &it.triggers) {
+            let (Some(condition), true) = (&trigger.condition, trigger.moment.is_per_row) else { continue };
+            let editors = self.row_editors(table).filter_map(|it| catalog.object(it.function)?.as_function());
+            let editors = editors.filter(|_| self.row_editors_may_write(table)).map(|it| &*it.query);
+            let (read, written) =
+                (self.names_behind(vec![condition])?, self.names_behind(editors.collect())?);
+            let is_changed = |it: &Table| holds(it, table) || holds(table, it) || written.contains(&it.name);
+            if read.contains("execute")
+                || catalog.tables.iter().any(|it| read.contains(&it.name) && is_changed(it))
+            {
+                found.push(trigger.id);
+            }
+        }
+        Ok(found)
+    }
+
     pub(super) fn triggered(&mut self, table: &Table) -> Result<Triggered> {
         let live = || table.live_columns().map(|(at, _)| at);
         Ok(Triggered {
             shape: Shape::of(&table.columns, None),
             edits_rows: self.row_editors(table).next().is_some(),
+            judged_ahead: self.judged_ahead(table)?,
             is_view: matches!(self.catalog.find_id(table.id), Some(catalog::Relation::View(_))),
             captures: table
                 .triggers

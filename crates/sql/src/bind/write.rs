@@ -316,6 +316,7 @@ impl<'a> Binder<'a> {
             && !follows_members
             && !self.reads.contains(&table.id)
             && !writer.reads_itself
+            && writer.judged_ahead().is_empty()
             && !is_seen;
         let (at_once, alone) = if writer.triggered.is_some() || !self.interpreted.is_empty() {
             (None, None)

@@ -225,7 +225,7 @@ impl Changer<'_> {
     pub(super) fn keep_foreign_keys(&mut self) -> Result<()> {
         self.may_lose_parents = true;
         self.finish_reading();
-        self.unsettled.append(&mut self.ending);
+        self.end_events()?;
         while let Some((table, unsettled)) = self.unsettled.pop()? {
             account::spend(1)?;
             match unsettled {
@@ -247,7 +247,7 @@ impl Changer<'_> {
                 Unsettled::Parent(old, new) => {
                     for referrer in &table.children {
                         if is_respelt(&table, &referrer.key.parent_columns, &old, new.as_ref()) {
-                            self.act(referrer, &old, new.as_ref())?;
+                            self.with_new_snapshot(|it| it.act(referrer, &old, new.as_ref()))?;
                         }
                     }
                 }
@@ -356,12 +356,17 @@ impl Changer<'_> {
                 self.check_early(&child, &change)?;
                 changes.push(change);
             }
+            self.as_action(&child, |it| {
+                changes
+                    .iter()
+                    .try_for_each(|change| it.judge_ahead(&child, change, super::trigger::AROUND_ROW))
+            })?;
             for change in changes {
                 self.as_action(&child, |it| {
                     it.before_row(&child, change)?.map_or(Ok(()), |change| it.apply(&child, change))
                 })?;
             }
-            self.unsettled.append(&mut self.ending);
+            self.as_action(&child, Self::end_events)?;
         }
         // A default may be the very key that has gone.
         if matches!(action, Action::Cascade | Action::SetNull) {

@@ -3,7 +3,7 @@
 //! They are made before the statement's own, but for a query that calls stored code. PostgreSQL never runs such a member
 //! if nothing comes to read it, which shows if the code writes.
 
-use std::ops::ControlFlow;
+use std::{collections::BTreeSet, ops::ControlFlow};
 
 use values::{Result, Type, Value};
 
@@ -12,6 +12,17 @@ use crate::{
     plan::{Member, Sql, Step},
     sqlite::{Connection, context, names},
 };
+
+/// How far a statement has come with the parts of it that write.
+#[derive(Default)]
+pub struct Parts {
+    /// How many have yet to work out their rows, with the one at hand.
+    pub left: usize,
+    /// Whether a member has given several rows. PostgreSQL may take each through its reader before it changes the next.
+    pub may_take_turns: bool,
+    /// The rows that they have updated or deleted.
+    pub changed: BTreeSet<(catalog::Id, Vec<u8>)>,
+}
 
 pub enum MemberRows {
     /// As a list of handles.

@@ -441,7 +441,7 @@ impl Carried {
 
 /// All parts of a statement see the database as it was before it. So when there are several, each
 /// only works out its changes, and they are made at the end, in the order in which PostgreSQL would
-/// come to them: a member that nothing reads runs last.
+/// come to them: the members that nothing reads run last, in reverse.
 pub fn steps(
     runner: Runner,
     schema: &Schema,
@@ -465,15 +465,24 @@ pub fn steps(
         (changer.listed, changer.locked) = (Some(Vec::new()), &plan.locked);
     }
     let (mut changes, mut unread) = (Vec::new(), Vec::new());
+    let writes = members.iter().map(|member| &member.step).chain([last]).filter_map(|step| match step {
+        Step::Write(write) => Some(write),
+        _ => None,
+    });
+    changer.parts.left = writes.clone().count();
+    let has_several_writes = changer.parts.left > 1;
     for member @ Member { step, types, needed, may_wait: _ } in members {
         if let Some(rows) = MemberRows::put_off(runner, member) {
             runner.connection.context().shelf.members.push(rows);
             continue;
         }
         let mut handles = Vec::new();
-        if *needed || matches!(step, Step::Write(_)) {
-            let later = if *needed { &mut changes } else { &mut unread };
-            changer.step(step, &mut Output::Shelf(types, &mut handles), Some(later))?;
+        let is_write = matches!(step, Step::Write(_));
+        if *needed {
+            let count = changer.step(step, &mut Output::Shelf(types, &mut handles), Some(&mut changes))?;
+            changer.parts.may_take_turns |= is_write && count > 1;
+        } else if is_write {
+            unread.push(member);
         }
         runner.connection.context().shelf.members.push(MemberRows::Made(context::list(handles)));
     }
@@ -485,8 +494,15 @@ pub fn steps(
     };
     changer.cutter = crate::window::Cutter::new(plan, statement).map(Box::new);
     let (count, cutter) = (changer.step(last, &mut output, later)?, changer.cutter.take());
-    changes.append(&mut unread);
+    for Member { step, types, .. } in unread.into_iter().rev() {
+        changer.step(step, &mut Output::Shelf(types, &mut Vec::new()), Some(&mut changes))?;
+    }
     changer.apply_together(changes)?;
+    if has_several_writes {
+        // Each part's statement triggers are judged as it ends, so their WHEN may not read what the others change.
+        writes.for_each(|write| changer.put_off(&write.table));
+        changer.end_events()?;
+    }
     match statement.piece {
         Piece::Early if carried.may_wait => carried.unsettled = changer.unsettled,
         _ => changer.keep_foreign_keys()?,

@@ -57,6 +57,7 @@ pub struct Changer<'a> {
     pub may_lose_parents: bool,
     /// In a statement of several parts, the tables of its upserts, each with the rows that were in their way.
     pub upserted: BTreeMap<Id, BTreeSet<Vec<u8>>>,
+    pub parts: super::member::Parts,
     /// Set if the answer is to [list rows](crate::Answer::listed_rows), with the plan's tables that are locked.
     pub listed: Option<Vec<u64>>,
     pub locked: &'a [(Id, Vec<Type>)],
@@ -88,6 +89,7 @@ impl<'a> Changer<'a> {
             noted: Vec::new(),
             may_lose_parents: false,
             upserted: BTreeMap::new(),
+            parts: Default::default(),
             listed: None,
             locked: &[],
             cutter: None,
@@ -218,6 +220,7 @@ impl<'a> Changer<'a> {
         if table.triggered.as_ref().is_some_and(|it| it.is_view) {
             return Ok(());
         }
+        self.judge_ahead(table, &change, &[catalog::trigger::Moment::AFTER_ROW])?;
         self.begin_change(table)?;
         if let Change::Update { old, .. } | Change::Delete(old) = &change {
             self.list_row(table.locked_as, table.locator.iter().map(|&position| &old[position]));

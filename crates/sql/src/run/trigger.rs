@@ -21,6 +21,8 @@ use crate::{
     variables::Shape,
 };
 
+pub const AROUND_ROW: &[Moment] = &[Moment::BEFORE_ROW, Moment::AFTER_ROW];
+
 const TOUCHED: &str =
     "tuple to be changed was already modified by an operation triggered by the current command";
 
@@ -255,18 +257,25 @@ impl<'a> Changer<'a> {
     pub(super) fn begin_events(&mut self, table: &Arc<Writer>, events: &[(Event, Vec<usize>)]) -> Result<()> {
         let (connection, place) = (self.runner.connection, self.ending.len());
         for &(event, ref assigned) in events {
-            let (firing, mut after) = (self.firing(table, event, None, None), Vec::new());
-            let moments = [Moment::BEFORE_STATEMENT, Moment::AFTER_STATEMENT];
-            for &moment in &moments[usize::from(self.begun.contains(&(table.id, event)))..] {
-                for (at, trigger) in self.due(table.id, moment, event, assigned) {
+            for moment in [Moment::BEFORE_STATEMENT, Moment::AFTER_STATEMENT] {
+                for (_, trigger) in self.due(table.id, moment, event, assigned) {
                     self.check_is_whole()?;
-                    match firing.meets(connection, trigger)? {
-                        true if moment.is_before => drop(firing.fire(connection, trigger, Vec::new())?),
-                        is_due => after.extend(is_due.then_some(at)),
+                    self.firing(table, event, None, None).judge_ahead(connection, trigger)?;
+                }
+            }
+        }
+        for &(event, ref assigned) in events {
+            if !self.begun.contains(&(table.id, event)) {
+                self.begun.push((table.id, event));
+                let firing = self.firing(table, event, None, None);
+                for (_, trigger) in self.due(table.id, Moment::BEFORE_STATEMENT, event, assigned) {
+                    if firing.meets(connection, trigger)? {
+                        firing.fire(connection, trigger, Vec::new())?;
                     }
                 }
             }
-            self.begun.extend((!self.begun.contains(&(table.id, event))).then_some((table.id, event)));
+            let after =
+                Vec::from_iter(self.due(table.id, Moment::AFTER_STATEMENT, event, assigned).map(|it| it.0));
             if !after.is_empty() {
                 // Of the actions of foreign keys on one table, only the last is followed by these.
                 let capture = self.open_capture(table, event);
@@ -284,6 +293,46 @@ impl<'a> Changer<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Queues the AFTER STATEMENT triggers whose WHEN holds, now that the rows are changed and no AFTER ROW trigger has fired.
+    pub(super) fn end_events(&mut self) -> Result<()> {
+        let mut ending = std::mem::take(&mut self.ending);
+        for (table, unsettled) in &mut ending {
+            let Unsettled::Triggers(queued) = unsettled else { continue };
+            let firing = self.firing(table, queued.event, None, None);
+            for at in std::mem::take(&mut queued.due) {
+                if firing.meets(self.runner.connection, &firing.table.triggers[at])? {
+                    queued.due.push(at);
+                }
+            }
+        }
+        self.unsettled.append(&mut ending);
+        Ok(())
+    }
+
+    /// A STABLE function in a WHEN must see the tables as they were before the statement, so it is asked while they still are.
+    pub(super) fn judge_ahead(&self, table: &Writer, change: &Change, moments: &[Moment]) -> Result<()> {
+        let wanted @ [_, ..] = table.judged_ahead() else { return Ok(()) };
+        let partition = self.partition_for(table, change.placed_row()).ok().flatten();
+        let table = partition.as_deref().unwrap_or(table);
+        let (old, new, assigned) = match change {
+            Change::Insert(new) => (None, Some(new), &[][..]),
+            Change::Update { old, new, assignment } => (Some(old), Some(new), &assignment.stored[..]),
+            Change::Delete(old) => (Some(old), None, &[][..]),
+        };
+        let firing = self.firing(table, event_of([old, new]), old, new);
+        (moments.iter().flat_map(|&moment| self.due(table.id, moment, firing.event, assigned)))
+            .filter(|(_, trigger)| wanted.contains(&trigger.id))
+            .try_for_each(|(_, trigger)| firing.judge_ahead(self.runner.connection, trigger))
+    }
+
+    /// In PostgreSQL a foreign key's action is a statement of its own, whose snapshot has all changes so far.
+    pub(super) fn with_new_snapshot(&mut self, act: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        let earlier = self.with_overlap(|overlap| overlap.innermost().renew_snapshot());
+        let done = act(self);
+        self.with_overlap(|overlap| overlap.innermost().note_changed(earlier.unwrap_or_default()));
+        done
     }
 
     /// What the BEFORE ROW triggers make of a change. `None` if one of them calls it off.

@@ -12,6 +12,7 @@ use super::{
     Inputs, Output, Row,
     ahead::Backlog,
     table::{Change, Changer, identity},
+    trigger::AROUND_ROW,
 };
 use crate::{
     plan::{Late, LateRows, NewRows, OnConflict, Scalar, Step, Then, Unique, When, Write, WriteKind, Writer},
@@ -143,6 +144,7 @@ impl Changer<'_> {
                     self.unsettled = Default::default();
                     self.noted.clear();
                 }
+                self.parts.left = self.parts.left.saturating_sub(1);
             }
         }
         Ok(count)
@@ -174,16 +176,39 @@ impl Changer<'_> {
         Ok(count)
     }
 
+    fn check_changed_once(&mut self, table: &Arc<Writer>, change: &Change) -> Result<()> {
+        if let Change::Update { old, .. } | Change::Delete(old) = change
+            && let holder = self.partition_for(table, old)?.unwrap_or_else(|| table.clone())
+            && !self.parts.changed.insert((holder.id, identity(&holder, old)))
+        {
+            return refuse("changing one row twice in one statement");
+        }
+        Ok(())
+    }
+
+    /// Whether the other parts' changes can be made once this one's rows are known, so that its BEFORE triggers see them.
+    fn may_catch_up(&self, Progress { write, later, .. }: &Progress) -> bool {
+        let policies = write.row_checks.iter().flat_map(|it| it.inserted.iter().chain(&it.updated));
+        let conditions = policies.map(|it| &it.condition).chain(write.shown_by.iter().map(|it| &it.1));
+        let needs_snapshot = |it: &Scalar| self.calls_code || matches!(it, Scalar::Query(..));
+        later.as_ref().is_some_and(|earlier| !earlier.is_empty())
+            && self.parts.left == 1
+            && write.table.is_edited()
+            && write.table.early_checks.is_empty()
+            && !self.upserted.contains_key(&write.table.id)
+            && !conditions.chain(write.returning.iter().flatten()).any(needs_snapshot)
+    }
+
+    /// Tells stored code of all changes that the statement's parts have yet to make.
+    fn recall(&self, later: &Option<&mut Later>) {
+        let runs = later.iter().flat_map(|it| it.chunk_by(|one, next| one.0.id == next.0.id));
+        runs.for_each(|run| self.put_off(run[0].0));
+    }
+
     pub(super) fn apply_together(&mut self, changes: Later) -> Result<()> {
-        let mut changed = BTreeSet::new();
         self.may_lose_parents = true;
         for (table, change) in changes {
-            if let Change::Update { old, .. } | Change::Delete(old) = &change
-                && let holder = self.partition_for(table, old)?.unwrap_or_else(|| table.clone())
-                && !changed.insert((holder.id, identity(&holder, old)))
-            {
-                return refuse("changing one row twice in one statement");
-            }
+            self.check_changed_once(table, &change)?;
             let Some(obstacles) = self.upserted.get(&table.id) else {
                 self.apply(table, change)?;
                 continue;
@@ -251,11 +276,13 @@ impl Changer<'_> {
         let (mut waiting, mut joined) = (Vec::new(), VecDeque::new());
         let has_no_query =
             matches!(write.kind, WriteKind::Insert(NewRows::Values(..) | NewRows::Copy(..), _));
-        let gathers = write.table.is_edited() && !(write.streams && has_no_query);
+        let may_catch_up = self.may_catch_up(&progress);
+        let gathers = may_catch_up || write.table.is_edited() && !(write.streams && has_no_query);
         if gathers {
             self.enter_stage(Stage::Gathering(0));
         }
         self.candidates(write, |changer, change, others| {
+            changer.judge_ahead(&write.table, &change, AROUND_ROW)?;
             if write.table.is_edited() && !gathers {
                 return changer.edit_and_make(&mut progress, change, others);
             } else if gathers {
@@ -289,8 +316,16 @@ impl Changer<'_> {
                 .filter(|(table, _)| table.id == write.table.id)
                 .try_for_each(|(table, change)| self.apply(table, change.clone()))?;
         }
+        let catches_up = may_catch_up && !(self.parts.may_take_turns && waiting.len() > 1);
+        if let Some(earlier) = progress.later.take_if(|_| catches_up) {
+            self.apply_together(std::mem::take(earlier))?;
+            waiting.iter().try_for_each(|change| self.check_changed_once(&write.table, change))?;
+        }
         if write.table.is_edited() {
             self.begin_editing(&write.table, progress.later.is_none() && !write.reads_late());
+            if !write.follows_members {
+                self.recall(&progress.later);
+            }
         }
         let rivals = if write.table.is_edited() && waiting.len() > 1 { &waiting[..] } else { &[] };
         let has_deleted = rivals.iter().any(|change| matches!(change, Change::Delete(_)));
@@ -327,6 +362,7 @@ impl Changer<'_> {
         if (has_deleted || !updated.is_empty()) && self.has_met(&write.table, &updated, has_deleted) {
             return Err(super::trigger::decided_by_order());
         }
+        self.recall(&progress.later);
         Ok(progress.count)
     }
 

@@ -68,7 +68,7 @@ pub fn run(
     admit(&mut context, plan)?;
     let running = context.running();
     let (schema, caller) = (running.schema.clone(), running.caller.clone());
-    running.overlap.check_reads(&plan.reads, &schema.catalog)?;
+    running.overlap.check_reads(plan, &schema.catalog)?;
     if plan.writes {
         running.overlap.check_calls()?;
     }

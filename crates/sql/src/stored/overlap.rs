@@ -4,11 +4,13 @@
 //! what is written behind its back. And we work out all of an UPDATE's rows before we change any. Neither shows
 //! unless two statements meet on one table, so that is watched for, and refused.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use catalog::{Catalog, Id};
 use indexmap::IndexSet;
 use values::{Result, SqlError};
+
+use crate::plan::Plan;
 
 /// The statements that are under way. The innermost is last.
 #[derive(Default)]
@@ -32,6 +34,10 @@ pub struct Open {
     /// Those that have changed since it began, and those that stored code has.
     pub changed: Vec<Id>,
     pub changed_by_calls: Vec<Id>,
+    /// Whether the next statement is the WHEN of one of its triggers, and so shares its snapshot.
+    pub is_judging: bool,
+    /// What those have said while the tables were as in that snapshot, by all that they were given.
+    pub verdicts: BTreeMap<Vec<u8>, Result<bool>>,
     /// Those in which stored code has looked for rows to change.
     pub searched_by_calls: Vec<Id>,
     /// Whether it has yet to use what was planned for the tables that it writes.
@@ -46,6 +52,18 @@ pub struct Open {
     pub calls_volatile: bool,
     pub settings: Vec<super::steady::Seen>,
     pub lead: super::lead::Lead,
+}
+
+impl Open {
+    /// Returns the tables that had changed since the last one.
+    pub fn renew_snapshot(&mut self) -> Vec<Id> {
+        self.verdicts.clear();
+        std::mem::take(&mut self.changed)
+    }
+
+    pub fn note_changed(&mut self, tables: Vec<Id>) {
+        tables.into_iter().for_each(|table| add(&mut self.changed, table));
+    }
 }
 
 /// For the statements whose calls have come to read or change a table.
@@ -72,6 +90,7 @@ fn refuse(what: &str, table: Id, catalog: &Catalog, hint: &str) -> Result<()> {
     Err(SqlError::unsupported(what.replace("{}", name), hint))
 }
 
+const APART: &str = "Send each write as a statement of its own, in one transaction.";
 pub const ONE_AT_A_TIME: &str = "Call it from a FOR loop, or in the select list of the outermost query.";
 
 impl Overlap {
@@ -102,34 +121,43 @@ impl Overlap {
         std::mem::replace(&mut self.snapshot, own)
     }
 
-    /// Comes before the statement that reads them begins.
-    pub fn check_reads(&mut self, tables: &[Id], catalog: &Catalog) -> Result<()> {
-        account::spend(tables.len() * self.open.len())?;
-        for &table in tables {
+    /// Fails unless the table is as it was in the snapshot of the statement at this position.
+    fn check_unchanged(&self, at: usize, table: Id, catalog: &Catalog) -> Result<()> {
+        let is_condition = self.open[..at].last().is_some_and(|it| it.is_judging);
+        if !self.open[at - usize::from(is_condition)..].iter().any(|open| open.changed.contains(&table)) {
+            return Ok(());
+        }
+        let hint = match is_condition {
+            true => "Write one row at a time, or move the test from WHEN into the trigger's function.",
+            false => "Call it in a statement of its own, or declare it VOLATILE.",
+        };
+        refuse("a STABLE function that reads \"{}\" after its caller has changed that", table, catalog, hint)
+    }
+
+    /// Comes before the statement begins.
+    pub fn check_reads(&mut self, plan: &Plan, catalog: &Catalog) -> Result<()> {
+        account::spend(plan.reads.len() * self.open.len())?;
+        if self.innermost().is_judging {
+            plan.snapshot_reads
+                .iter()
+                .try_for_each(|&it| self.check_unchanged(self.open.len(), it, catalog))?;
+        }
+        for &table in &plan.reads {
             let callers = self.snapshot.unwrap_or(self.open.len());
             visit(&mut self.open[..callers], table, false, catalog)?;
-            match self.snapshot {
-                Some(at) if self.open[at..].iter().any(|open| open.changed.contains(&table)) => {
-                    let what = "a STABLE function that reads \"{}\" after its caller has changed that";
-                    return refuse(
-                        what,
-                        table,
-                        catalog,
-                        "Call it in a statement of its own, or declare it VOLATILE.",
-                    );
-                }
-                at if self.open[..at.unwrap_or(self.open.len())]
-                    .iter()
-                    .any(|open| open.behind.contains(&table)) =>
-                {
-                    return refuse(
-                        "a function that reads \"{}\" while its caller changes that",
-                        table,
-                        catalog,
-                        ONE_AT_A_TIME,
-                    );
-                }
-                _ => {}
+            self.snapshot.map_or(Ok(()), |at| self.check_unchanged(at, table, catalog))?;
+            // What a statement has yet to change is not in its snapshot.
+            let is_steady = self.snapshot.is_some() || !plan.reads_afresh;
+            let shares = is_steady && self.open[..callers].last().is_some_and(|it| it.is_judging);
+            let others = &self.open[..callers - usize::from(shares)];
+            if let Some(open) = others.iter().find(|open| open.behind.contains(&table)) {
+                let hint = if open.is_writing && open.lead.has_members { APART } else { ONE_AT_A_TIME };
+                return refuse(
+                    "a function that reads \"{}\" while its caller changes that",
+                    table,
+                    catalog,
+                    hint,
+                );
             }
         }
         Ok(())

@@ -15,6 +15,7 @@ use super::{
     assign::{check_structure, refit},
     call::enter,
     compile::{Compiled, TRIGGER_VARIABLES},
+    exception::may_catch,
     frame::Frame,
 };
 use crate::{
@@ -43,6 +44,21 @@ impl Firing<'_> {
     }
 
     pub fn meets(self, connection: &Connection, trigger: &Trigger) -> Result<bool> {
+        self.judge(connection, trigger, false)
+    }
+
+    /// Keeps what a WHEN says now for when its turn comes, unless it is VOLATILE. An error waits for that turn too.
+    pub fn judge_ahead(self, connection: &Connection, trigger: &Trigger) -> Result<()> {
+        match self.judge(connection, trigger, true) {
+            Err(error) if error.is_refusal() || may_catch(connection, &error) => {
+                connection.context().running().is_raising = false;
+                Ok(())
+            }
+            judged => judged.map(drop),
+        }
+    }
+
+    fn judge(self, connection: &Connection, trigger: &Trigger, is_ahead: bool) -> Result<bool> {
         let Some(condition) = &trigger.condition else { return Ok(true) };
         let schema = connection.context().running().schema.clone();
         let compiled = schema.compiled(Routine::plain(trigger.id), STORED_PATH, || {
@@ -54,7 +70,31 @@ impl Firing<'_> {
         let path = std::mem::replace(&mut connection.context().path, STORED_PATH.into());
         let prepared = frame.prepare(0);
         connection.context().path = path;
-        Ok(matches!(frame.evaluate_prepared(prepared?)?, Datum::Scalar(_, Value::Bool(true))))
+        let (prepared, mut key) = (prepared?, Vec::new());
+        if is_ahead && (prepared.plan.reads_afresh || prepared.plan.is_volatile) {
+            return Ok(false);
+        }
+        let mut context = connection.context();
+        let running = context.running();
+        let own = running.overlap.innermost();
+        if is_ahead || !own.verdicts.is_empty() {
+            let given =
+                prepared.uses.arguments.iter().map(|it| it.read(&frame.data)).collect::<Result<Row>>()?;
+            key = postcard::to_stdvec(&(trigger.id, self.table.id, given, &running.settings))
+                .expect("plain data serializes");
+            if let Some(verdict) = own.verdicts.get(&key) {
+                return verdict.clone();
+            }
+        }
+        own.is_judging = true;
+        drop(context);
+        let verdict =
+            frame.evaluate_prepared(prepared).map(|it| matches!(it, Datum::Scalar(_, Value::Bool(true))));
+        let mut context = connection.context();
+        let own = context.running().overlap.innermost();
+        own.is_judging = false;
+        own.verdicts.extend(is_ahead.then(|| (key, verdict.clone())));
+        verdict
     }
 
     /// Returns the values of the live columns in the row that the function returned, if it did.

@@ -180,3 +180,27 @@ CREATE TRIGGER stamp BEFORE UPDATE ON bills FOR EACH ROW EXECUTE FUNCTION stamp(
 ALTER TABLE bills OWNER TO cascading_owner; INSERT INTO payers VALUES (1); INSERT INTO bills VALUES (1)
 DELETE FROM payers
 TABLE bills
+
+## What a trigger sees of its own statement (connected to it)
+CREATE TABLE orders (customer int) PARTITION BY LIST (customer); CREATE TABLE rest PARTITION OF orders DEFAULT; CREATE TABLE bonuses (customer int)
+CREATE FUNCTION reward() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO bonuses VALUES (NEW.customer); RETURN NEW; END'
+CREATE FUNCTION is_first(c int) RETURNS bool STABLE LANGUAGE sql AS 'SELECT NOT EXISTS (SELECT FROM orders WHERE customer = c * c / c)'
+CREATE TRIGGER reward AFTER INSERT ON orders FOR EACH ROW WHEN (is_first(NEW.customer)) EXECUTE FUNCTION reward()
+INSERT INTO orders VALUES (7)
+INSERT INTO rest VALUES (7), (8), (8)
+INSERT INTO orders VALUES (0)
+SELECT * FROM bonuses ORDER BY 1
+CREATE TABLE entries (cents int, balance int); INSERT INTO entries VALUES (10, 10)
+CREATE FUNCTION total() RETURNS bigint LANGUAGE sql AS 'SELECT coalesce(sum(cents), 0) FROM entries'
+CREATE FUNCTION object() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''overdrawn''; END'
+CREATE TRIGGER object AFTER INSERT ON entries FOR EACH STATEMENT WHEN (total() < 0) EXECUTE FUNCTION object()
+INSERT INTO entries VALUES (-50)
+DROP TRIGGER object ON entries
+CREATE FUNCTION carry() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.balance := NEW.cents + total(); RETURN NEW; END'
+CREATE TRIGGER carry BEFORE INSERT ON entries FOR EACH ROW EXECUTE FUNCTION carry()
+WITH debit AS (INSERT INTO entries VALUES (-3)) INSERT INTO entries VALUES (3)
+SELECT * FROM entries ORDER BY 1
+? BEGIN; WITH old AS (DELETE FROM entries RETURNING cents) INSERT INTO entries SELECT cents FROM old RETURNING *
+ROLLBACK
+WITH old AS (DELETE FROM entries RETURNING cents) INSERT INTO entries SELECT sum(cents) FROM old
+TABLE entries
