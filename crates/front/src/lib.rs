@@ -10,6 +10,7 @@ mod backend;
 mod cancel;
 mod copy;
 mod feed;
+mod leftovers;
 mod limits;
 mod link;
 mod listener;

@@ -174,7 +174,7 @@ impl Incarnation {
         let locker = Locker::new(cx, &runner, &uploads);
         let notifier = Notifier::new(cx);
         let writer = Writer::new(cx, &snapshotter, &uploads, &notifier);
-        let purger = Purger::new(cx, &prover, &snapshotter, &writer);
+        let purger = Purger::new(cx, &prover, &runner, &snapshotter, &writer);
         let shards = Shards::new(cx, &health, &router, &recovery, &snapshotter, &groups, &pins.bequests);
         let handovers =
             Handovers::new(cx, &health, &prover, &peers, &router, &snapshotter, &shards, &notifier);

@@ -102,6 +102,7 @@ impl Node {
             pages,
             engine,
             front,
+            drop_leftovers: Default::default(),
             departures: Default::default(),
             claims: Default::default(),
             metrics,
@@ -111,6 +112,16 @@ impl Node {
         });
         let node = Arc::new(Self { incarnations: Incarnations::start(&shared).await, shared });
         node.shared.host.duty(node.shared.front.duties(node.client()));
+        let weak = Arc::downgrade(&node);
+        node.shared.drop_leftovers.get_or_init(|| {
+            Box::new(move |database, found| {
+                let node = weak.upgrade();
+                Box::pin(async move {
+                    let Some(node) = node else { values::fail!(RETRY, "the node has stopped") };
+                    node.shared.front.drop_leftovers(node.client(), database, found).await
+                })
+            })
+        });
         node
     }
 

@@ -1,15 +1,20 @@
 //! What a node keeps from one incarnation to the next, and what each incarnation hands to its parts.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bucket::Bucket;
 use front::Front;
+use futures::future::BoxFuture;
 use host::{Host, Instant, Network, UnderWay};
 use pages::PageStore;
 use protocol::{Clock, Decisions, IncarnationId, Log, Members, Retention};
 use sql::Engine;
 
 use crate::{budget::Budget, config::Config, metrics::Metrics, rpc::claims::Claims};
+
+/// See [`Front::drop_leftovers`].
+pub type DropLeftovers =
+    dyn Fn(Arc<str>, sql::Leftovers) -> BoxFuture<'static, values::Result<()>> + Send + Sync;
 
 /// The caches, connections and counters that outlive a fence.
 pub struct Shared {
@@ -21,6 +26,8 @@ pub struct Shared {
     pub pages: Arc<PageStore>,
     pub engine: Engine,
     pub front: Arc<Front>,
+    /// It acts as a client, and so is set only once the node has started.
+    pub drop_leftovers: OnceLock<Box<DropLeftovers>>,
     pub under_way: UnderWay,
     pub claims: Claims,
     /// Every incarnation that we have found to be gone, in order. The roster forgets them.

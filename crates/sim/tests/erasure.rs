@@ -105,6 +105,51 @@ fn a_deleted_row_leaves_a_database_of_any_size_however_it_was_deleted() {
     }
 }
 
+#[test]
+fn a_purge_drops_the_temporary_tables_of_dead_sessions_and_no_others() {
+    for is_asked_for in [true, false] {
+        with_a_short_retention(async |cluster| {
+            run(cluster, &[&payments(200)]).await;
+            let mut dead = cluster.log_in_to(0, "shop").await.unwrap();
+            dead.query("CREATE TEMP TABLE report AS TABLE payments").await.unwrap();
+            restart(cluster).await;
+            run(cluster, &[DELETION]).await;
+            match is_asked_for {
+                true => let_rows_be_purged(cluster).await,
+                false => cluster.sleep(DAY + 500 * SECOND).await,
+            }
+            assert!(!is_in(cluster, ""), "{is_asked_for}");
+
+            let mut live = cluster.log_in_to(0, "shop").await.unwrap();
+            live.query("CREATE TEMP TABLE report AS TABLE payments").await.unwrap();
+            let_rows_be_purged(cluster).await;
+            assert_eq!(live.query("TABLE report").await.unwrap()[0].rows.len(), 200);
+        });
+    }
+}
+
+#[test]
+fn a_purge_drops_an_index_that_was_half_built_when_its_database_was_copied_or_its_node_died() {
+    with_a_short_retention(async |cluster| {
+        run(cluster, &[&payments(40_000)]).await;
+        let mut builder = cluster.log_in_to(0, "shop").await.unwrap();
+        let mut watcher = cluster.log_in_to(0, "shop").await.unwrap();
+        let interrupt = async {
+            let progress = "SELECT 1 FROM pg_stat_progress_create_index WHERE tuples_done > 0";
+            while watcher.query(progress).await.unwrap()[0].rows.is_empty() {}
+            run(cluster, &["CREATE DATABASE staging TEMPLATE shop"]).await;
+            restart(cluster).await;
+        };
+        let build = "CREATE INDEX CONCURRENTLY ON payments (length(payer), payer, repeat(payer, 10))";
+        assert!(futures::join!(builder.query(build), interrupt).0.is_err());
+        run(cluster, &[DELETION, &DELETION.replace("shop", "staging"), &VACUUM.replace("shop", "staging")])
+            .await;
+        let_rows_be_purged(cluster).await;
+        cluster.sleep(DAY).await;
+        assert!(!is_in(cluster, ""));
+    });
+}
+
 /// Its deletion is logged with the whole row, and the slot is never read.
 #[test]
 fn a_deleted_row_leaves_the_change_feed() {

@@ -30,6 +30,7 @@ mod engine;
 pub mod feed;
 pub mod file;
 mod folding;
+mod leftovers;
 mod limits;
 mod lines;
 pub mod locks;
@@ -73,6 +74,7 @@ pub use database::{
 };
 pub use define::online::{Headway, Slice};
 pub use engine::{Engine, PlantedBug, Run, RunOptions, Stop, check_syntax, may_be_syntax_error};
+pub use leftovers::Leftovers;
 pub use limits::{
     Limits, Progress, builds_too_much, cannot_sort, is_from_sorting, timed_out, writes_too_much,
 };

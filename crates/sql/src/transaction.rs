@@ -257,6 +257,8 @@ impl<'a> Transaction<'a> {
         account::begin_statement();
         if *statement.template == *advisory::TEMPLATE {
             return self.change_locks(statement);
+        } else if *statement.template == *crate::leftovers::TEMPLATE {
+            return crate::Leftovers::answer(self.connection);
         }
         let cached = self.plan(statement)?;
         let plan = &cached.plan;

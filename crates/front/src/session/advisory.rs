@@ -21,7 +21,7 @@ use values::{Result, SqlError, SqlState, fail};
 use super::{Origin, Session, pending::Reply, transaction::not_committed};
 use crate::{
     Backend, Ending, Routed, Transaction, may_pass,
-    registry::{Inquiry, node_hash},
+    registry::node_hash,
     waits::{DEADLOCK_TIMEOUT, LockWait, Party},
 };
 
@@ -336,14 +336,8 @@ impl<B: Backend> Session<'_, B> {
 
     /// Those that may still be held, each with what its session waits for.
     async fn still_held(&mut self, holds: &[Hold]) -> BTreeMap<Hold, Vec<Hold>> {
-        let inquiry = Inquiry::Locks { database: self.own.to_string(), holds: holds.into() };
-        let reports = self.front.inquire(&mut self.backend, inquiry).await;
-        let is_any_silent = reports.iter().any(Option::is_none);
-        let told = Vec::from_iter(reports.into_iter().flatten().flat_map(|report| report.holds));
-        let is_in_doubt = |hold: &&Hold| is_any_silent && !told.iter().any(|(own, _)| own == *hold);
-        let mut held = BTreeMap::from_iter(holds.iter().filter(is_in_doubt).map(|&hold| (hold, Vec::new())));
-        held.extend(told.into_iter().filter_map(|(hold, waits_for)| Some((hold, waits_for?))));
-        held
+        let held = self.front.still_held(&mut self.backend, &self.own, holds).await;
+        held.into_iter().map(|(hold, waits_for)| (hold, waits_for.unwrap_or_default())).collect()
     }
 
     /// Of the sessions in a cycle, only the one with the highest process finds it, so only one fails.

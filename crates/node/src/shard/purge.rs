@@ -8,14 +8,20 @@ use std::{sync::Arc, time::Duration};
 use host::Host;
 use pages::PageError;
 use protocol::{Log, Ticket};
+use sql::Leftovers;
 use tokio::sync::Semaphore;
 
-use super::{run::Change, snapshots::Snapshotter, state::Shard, write::Writer};
+use super::{
+    run::{Change, Effort, Runner},
+    snapshots::Snapshotter,
+    state::Shard,
+    write::Writer,
+};
 use crate::{
     proof::Prover,
     rpc::{
         place::{Wait, Waiter},
-        plan::Part,
+        plan::{Goal, Part},
         refusal::{Cause, Refusal, unreadable},
     },
     shared::{Context, Shared},
@@ -35,6 +41,7 @@ pub struct Purger {
     host: Host,
     log: Arc<Log>,
     prover: Arc<Prover>,
+    runner: Arc<Runner>,
     snapshotter: Arc<Snapshotter>,
     writer: Arc<Writer>,
     turns: Semaphore,
@@ -44,6 +51,7 @@ impl Purger {
     pub fn new(
         cx: &Context,
         prover: &Arc<Prover>,
+        runner: &Arc<Runner>,
         snapshotter: &Arc<Snapshotter>,
         writer: &Arc<Writer>,
     ) -> Arc<Self> {
@@ -52,6 +60,7 @@ impl Purger {
             host: cx.host.clone(),
             log: cx.log.clone(),
             prover: prover.clone(),
+            runner: runner.clone(),
             snapshotter: snapshotter.clone(),
             writer: writer.clone(),
             turns: Semaphore::new(SHARDS_AT_ONCE),
@@ -82,7 +91,32 @@ impl Purger {
         }
     }
 
+    /// They may hold copies of the deleted rows, on pages that are not free.
+    async fn drop_leftovers(&self, shard: &Shard) -> Result<(), Refusal> {
+        let query = Arc::new(Part { statements: vec![Leftovers::query()], ..Part::new(shard.id.clone()) });
+        let (image, mut effort) = (shard.settled().state, Effort::default());
+        if image.is_empty() {
+            return Ok(());
+        }
+        let results =
+            self.runner.run_unlocked(shard, &image, &query, Goal::Rollback, &mut effort).await?.results;
+        let error = match results.answers.first().and_then(Leftovers::of) {
+            Some(found) => {
+                let drop_leftovers = self.shared.drop_leftovers.get().ok_or(Cause::Overloaded)?;
+                drop_leftovers(shard.id.0.clone(), found).await.err()
+            }
+            None => results.error,
+        };
+        match error {
+            Some(error) if front::may_pass(&error) => return Err(Cause::Overloaded.into()),
+            Some(error) => tracing::warn!(shard = %shard.id, %error, "abandoned rows cannot be dropped"),
+            None => {}
+        }
+        Ok(())
+    }
+
     async fn purge(&self, shard: &Arc<Shard>) -> Result<(), Refusal> {
+        self.drop_leftovers(shard).await?;
         // Whatever is freed from here on belongs to a later deletion, or held only rows that are still there.
         let image = shard.settled().state;
         for numbers in image.free_pages().await.map_err(|error| lost(shard, error))?.chunks(PAGES_AT_ONCE) {

@@ -97,7 +97,7 @@ struct Job {
 
 impl Job {
     fn all(connection: &Connection) -> Result<Vec<Self>> {
-        if !connection.has_object(JOBS)? {
+        if !has_jobs(connection)? {
             return Ok(Vec::new());
         }
         let mut query = connection.prepare(&format!("SELECT until, job FROM {JOBS}"))?;
@@ -140,6 +140,10 @@ impl Job {
     fn has_ended(&self, connection: &Connection) -> bool {
         self.wanted_until < Some(now(connection))
     }
+}
+
+pub fn has_jobs(connection: &Connection) -> Result<bool> {
+    connection.has_object(JOBS)
 }
 
 /// As a trigger finds it.
