@@ -249,6 +249,11 @@ pub trait Backend: Send + 'static {
         true
     }
 
+    /// Whether every node understands a statement with [`sql::DatabaseDetails`].
+    fn takes_database_details(&self) -> bool {
+        true
+    }
+
     /// `None` if not every node leaves marks. A node then goes by [`Backend::is_in_touch`].
     fn revocations(&self) -> Option<Box<dyn crate::Revocations>> {
         None

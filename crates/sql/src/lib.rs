@@ -92,7 +92,8 @@ pub use statement::{
     Argument, Arguments, Effect, Flow, Format, Formats, IfWrites, Piece, Settings, Source, Statement,
 };
 pub use system::{
-    Activity, ListedLock, ListedRole, SERVER_VERSION_NUMBER, SessionState, Sessions, Signal,
+    Activity, DatabaseDetails, ListedDatabases, ListedLock, ListedRole, SERVER_VERSION_NUMBER, SessionState,
+    Sessions, Signal,
     totals::DatabaseTotals,
     usage::{Totals, Usage},
 };

@@ -92,8 +92,8 @@ pub struct Statement {
     pub expected_parameters: Option<Box<[u32]>>,
     /// It is planned and held to the expected types, and not run.
     pub only_checks_types: bool,
-    /// For a query of `pg_database`: the databases that the client may know of, with their connection limits.
-    pub databases: Option<Arc<[(String, i32)]>>,
+    /// For a query of `pg_database` or `pg_db_role_setting`.
+    pub databases: crate::ListedDatabases,
     /// For a query of `pg_roles`: those besides the administrator, whether each may log in, and its connection limit.
     pub roles: Option<Arc<[crate::ListedRole]>>,
     /// For a query of `pg_stat_activity` or `pg_locks`.
@@ -308,7 +308,7 @@ impl Statement {
             expected_columns: None,
             expected_parameters: None,
             only_checks_types: false,
-            databases: None,
+            databases: Default::default(),
             roles: None,
             sessions: None,
             grants: None,
@@ -388,7 +388,7 @@ impl Statement {
             + size_of_strings(self.naming.schemas.iter())
             + self.settings.as_deref().map_or(0, Settings::size_in_bytes)
             + self.naming.session.as_deref().map_or(0, of_session)
-            + self.databases.as_ref().map_or(0, |all| size_of_strings(all.iter().map(|(name, _)| name)))
+            + size_of_strings(self.databases.strings())
             + self.roles.as_ref().map_or(0, |all| size_of_strings(all.iter().map(|role| &role.name)))
             + self.sessions.as_deref().map_or(0, crate::Sessions::size_in_bytes)
     }

@@ -177,3 +177,24 @@ async fn a_copied_row_may_refer_to_a_much_later_one() {
     assert!(attempt(&mut psql(&copy(200_001))).await.unwrap_err().contains("violates foreign key"));
     assert_eq!(run(&mut psql(&copy(200_000))).await, "COPY 200000");
 }
+
+#[tokio::test]
+async fn a_dump_that_creates_its_database_keeps_its_grants_and_settings() {
+    let both = Both::start().await;
+    let set_up = r#"CREATE USER "Mill"; CREATE USER clerk; GRANT ALL ON DATABASE shop TO "Mill";
+        GRANT CONNECT ON DATABASE shop TO clerk; REVOKE ALL ON DATABASE shop FROM PUBLIC;
+        ALTER DATABASE shop SET TimeZone = 'Asia/Tokyo'; ALTER DATABASE shop SET search_path = "Books", public;
+        ALTER DATABASE shop CONNECTION LIMIT 9; ALTER ROLE clerk IN DATABASE shop SET app.branch = 'it''s'"#;
+    let mut dumps = Vec::new();
+    for server in [&both.real, &both.ours] {
+        let send = async |sql| run(server.client("psql").args(["--command", sql, "postgres"])).await;
+        send(set_up).await;
+        let dump = server.dump("shop", &["--create"]).await;
+        send("DROP DATABASE shop").await;
+        server.play("postgres", dump).await;
+        let again = server.output(server.client("pg_dump").args(["--create", "shop"])).await;
+        let is_about_it = |line: &&str| line.contains("DATABASE shop") && !line.starts_with("CREATE");
+        dumps.push(Vec::from_iter(again.lines().filter(is_about_it)).join("\n"));
+    }
+    assert_same(&dumps[1], &dumps[0]);
+}

@@ -7,6 +7,7 @@
 
 mod acting;
 mod cache;
+pub mod details;
 mod grant;
 mod lenders;
 pub mod mentions;
@@ -119,6 +120,8 @@ struct Stored {
     ceilings: Amounts,
     /// Limits that the role set for itself.
     chosen: Amounts,
+    /// Both, as they were written. Ceilings come last.
+    limits: Vec<(String, String)>,
     /// All other settings.
     defaults: Vec<(String, String)>,
     is_read_only: bool,
@@ -130,7 +133,10 @@ impl Stored {
             && values::Type::Bool.parse_text(&value, &Default::default()).is_ok_and(|it| it.bool());
         let amounts = if is_ceiling { &mut self.ceilings } else { &mut self.chosen };
         match Limit::named(&name) {
-            Some(limit) => amounts[limit] = limit.parse(&value).ok(),
+            Some(limit) => {
+                amounts[limit] = limit.parse(&value).ok();
+                self.limits.insert(if is_ceiling { self.limits.len() } else { 0 }, (name, value));
+            }
             None => self.defaults.push((name, value)),
         }
     }

@@ -66,15 +66,22 @@ fn role(name: &Arc<str>, [row, grants, settings]: &[Answer; 3]) -> Role {
             (is_superuser == "t", bypasses == "t");
     }
     for [_, database, writes, since, listed, connects] in rows(grants) {
-        let listed = if listed.is_empty() { "select" } else { &listed };
-        let held = Privileges::all().names().filter(|(name, _)| writes == "t" || listed.contains(name));
-        let privileges = held.map(|(_, one)| one).chain((connects == "t").then_some(Privileges::CONNECT));
-        role.grants.insert(database, Grant::new(privileges.collect(), since.parse().unwrap_or(0)));
+        role.grants.insert(
+            database,
+            Grant::new(privileges(&writes, &listed, &connects), since.parse().unwrap_or(0)),
+        );
     }
     for [database, name, value, is_ceiling] in rows(settings) {
         role.settings.entry(database).or_default().add(name, value, is_ceiling == "t");
     }
     role
+}
+
+/// From the columns of a row of `grants`.
+pub(super) fn privileges(writes: &str, listed: &str, connects: &str) -> Privileges {
+    let listed = if listed.is_empty() { "select" } else { listed };
+    let held = Privileges::all().names().filter(|(name, _)| writes == "t" || listed.contains(name));
+    held.map(|(_, one)| one).chain((connects == "t").then_some(Privileges::CONNECT)).collect()
 }
 
 /// The groups that a role reaches, going on from each role that `passes`.

@@ -14,14 +14,23 @@ use std::{
 };
 
 use sql::{
-    Leads, PUBLIC, Reached, Statement,
+    Leads, ListedDatabases, PUBLIC, Reached, Statement,
     oids::{self, Oid},
     scan::{Query, Schemas, Subject},
 };
 use values::{Result, SqlError};
 
 use super::{Session, control, transaction::Status};
-use crate::{Backend, Transaction, roles};
+use crate::{
+    Backend, Transaction,
+    roles::{self, details::Among},
+};
+
+/// Most queries of `pg_database` want only names, and need not wait for the roles.
+fn may_read_grants(template: &str) -> bool {
+    let text = template.to_ascii_lowercase().replace("(*)", "");
+    ["datacl", "*", "table ", "json"].iter().any(|part| text.contains(part))
+}
 
 fn two_catalogs() -> SqlError {
     SqlError::unsupported(
@@ -189,9 +198,11 @@ impl<B: Backend> Session<'_, B> {
             };
             let names = self.visible_databases(only.map(|name| vec![name]), database).await?;
             check_oids_differ(names.iter(), statement)?;
-            statement.databases =
-                Some(names.into_iter().map(|name| self.access.with_connection_limit(name)).collect());
+            statement.databases = ListedDatabases::Names(
+                names.into_iter().map(|name| self.access.with_connection_limit(name)).collect(),
+            );
         }
+        self.supply_details(query, statement, database).await?;
         if let Some(session) = statement.naming.session.as_mut().filter(|_| query.names.lists_search_path) {
             let needs_no_check =
                 |name: &str| [PUBLIC, "pg_catalog", "information_schema", database].contains(&name);
@@ -201,6 +212,46 @@ impl<B: Backend> Session<'_, B> {
                 .await?;
             session.path.retain(|name| needs_no_check(name) || found.contains(name));
         }
+        Ok(())
+    }
+
+    /// The grants on the databases that have been listed, and the stored settings, if the statement may read them.
+    async fn supply_details(
+        &mut self,
+        query: &Query,
+        statement: &mut Statement,
+        beside: &Arc<str>,
+    ) -> Result<()> {
+        let names = statement.databases.names().cloned();
+        let grants = match names.as_deref().filter(|_| may_read_grants(&query.template)) {
+            None | Some([]) => Among::None,
+            Some([(only, _)]) => Among::One(only.clone()),
+            Some(_) => Among::All,
+        };
+        let settings = match (query.names.lists_stored_settings, self.sees_schemas()) {
+            (false, _) => Among::None,
+            (true, true) => Among::One(self.own.to_string()),
+            (true, false) => Among::All,
+        };
+        let asked = [grants, settings];
+        let details = if asked == [Among::None, Among::None] || !self.backend.takes_database_details() {
+            return Ok(());
+        } else if !self.access.is_administrator() {
+            self.access.own_details(&asked)
+        } else if self.is_there(&roles::ROLES_DATABASE.into(), beside, None).await? {
+            self.run_pending_in_passing().await?;
+            let limit = self.block.sent_time.and(self.time_limit()).limit();
+            let transaction = self.block.interactive.get_or_insert_with(|| self.backend.begin());
+            self.watch
+                .limit(limit, &self.cancel, pin!(roles::details::read(transaction, &asked, &self.cancel)))
+                .await?
+        } else {
+            return Ok(());
+        };
+        let (databases, roles): (BTreeSet<_>, BTreeSet<_>) =
+            details.settings.keys().map(|(one, other)| (one, other)).unzip();
+        [databases, roles].into_iter().try_for_each(|it| check_oids_differ(it.into_iter(), statement))?;
+        statement.databases = ListedDatabases::Detailed(names, details.into());
         Ok(())
     }
 

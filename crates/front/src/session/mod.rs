@@ -690,7 +690,11 @@ impl<'a, B: Backend> Session<'a, B> {
                 if query.names.catalog && !query.may_change_schema && !self.sees_schemas() {
                     database = Box::pin(self.aim_at_catalog(query, &mut statement, database)).await?;
                 }
-                if query.names.lists_databases || query.names.lists_roles || query.names.lists_search_path {
+                if query.names.lists_databases
+                    || query.names.lists_stored_settings
+                    || query.names.lists_roles
+                    || query.names.lists_search_path
+                {
                     Box::pin(self.supply_catalogs(query, &mut statement, &database)).await?;
                 }
                 if query.names.names_roles {

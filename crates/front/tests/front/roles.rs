@@ -345,3 +345,26 @@ async fn a_privilege_on_a_table_only_adds_to_those_on_its_database() {
         assert_eq!(ask(client, statement).await, expected, "{statement}");
     }
 }
+
+#[tokio::test]
+async fn a_role_sees_only_its_own_grants_and_the_settings_that_bind_it() {
+    let (server, administrator) = platform().await;
+    let set_up = "CREATE USER rival; GRANT ALL ON DATABASE theirs TO rival; GRANT CONNECT ON DATABASE mine TO rival; \
+        CREATE USER auditor; GRANT SELECT ON DATABASE mine TO auditor; ALTER ROLE merchant SET app.of = 'merchant'; \
+        ALTER DATABASE mine SET app.of = 'mine'; ALTER DATABASE theirs SET app.of = 'theirs'; \
+        ALTER ROLE rival IN DATABASE mine SET app.of = 'rival'; GRANT SELECT ON DATABASE postgres TO merchant";
+    administrator.batch_execute(set_up).await.unwrap();
+    let grants =
+        "SELECT item FROM pg_database, unnest(datacl) item WHERE item NOT LIKE 'postgres%' ORDER BY 1";
+    let settings = "SELECT substr(setconfig[1], 8) FROM pg_db_role_setting ORDER BY 1";
+    assert_eq!(
+        ask(&administrator, grants).await,
+        "merchant=CTc/postgres,rival=CTc/postgres,rival=c/postgres"
+    );
+    assert_eq!(ask(&administrator, settings).await, "merchant,mine,rival,theirs");
+    for database in ["mine", "postgres"] {
+        let merchant = log_in(&server, "merchant", "first", database).await.unwrap();
+        assert_eq!(ask(&merchant, grants).await, "merchant=CTc/postgres");
+        assert_eq!(ask(&merchant, settings).await, "merchant,mine");
+    }
+}

@@ -571,6 +571,11 @@ impl Backend for Client {
         (bucket::format::active() >= SINCE_FORMAT).then(next)
     }
 
+    fn takes_database_details(&self) -> bool {
+        const SINCE_FORMAT: u8 = 13;
+        bucket::format::active() >= SINCE_FORMAT
+    }
+
     fn guards_past(&self) -> bool {
         const SINCE_FORMAT: u8 = 13;
         bucket::format::active() >= SINCE_FORMAT

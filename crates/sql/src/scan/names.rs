@@ -35,6 +35,8 @@ pub struct Names {
     pub system_tables: bool,
     /// It reads `pg_database`.
     pub lists_databases: bool,
+    /// It reads `pg_db_role_setting`.
+    pub lists_stored_settings: bool,
     /// It reads `pg_roles`.
     pub lists_roles: bool,
     /// It may name a role that only the session can look up.
@@ -394,6 +396,7 @@ impl Walk {
 
     fn table(&mut self, table: &str, schema: Option<&str>, shadowed: bool) {
         self.names.lists_databases |= table == "pg_database";
+        self.names.lists_stored_settings |= table == "pg_db_role_setting";
         self.names.lists_roles |= matches!(table, "pg_roles" | "pg_user" | "pg_auth_members");
         self.names.reads_settings |= table == "pg_settings";
         let is_of_sessions = matches!(table, "pg_stat_activity" | "pg_locks");

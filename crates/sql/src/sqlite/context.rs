@@ -40,7 +40,7 @@ pub struct Context {
     pub rights: Option<Arc<Rights>>,
     /// Those that were read last, of whichever database, with their stored form.
     pub last_rights: Option<(Vec<u8>, Arc<Rights>)>,
-    pub databases: Option<Arc<[(String, i32)]>>,
+    pub databases: crate::ListedDatabases,
     pub roles: Option<Arc<[crate::ListedRole]>>,
     pub sessions: Option<Arc<crate::Sessions>>,
     pub catalog: Arc<Catalog>,

@@ -151,10 +151,6 @@ impl Context {
     }
 
     fn items(&self, list: &List, owner: &str) -> Vec<String> {
-        let spelt = |name: &str| match name.chars().all(|it| it.is_ascii_alphanumeric() || it == '_') {
-            true => name.to_owned(),
-            false => format!("\"{}\"", name.replace('"', "\"\"")),
-        };
         let item = |&(role, held): &(RoleKey, Allowed)| {
             format!("{}={}/{}", spelt(self.grantee(role).unwrap_or_default()), held.letters(), spelt(owner))
         };
@@ -194,6 +190,14 @@ impl Context {
             return Ok(Actor { role: Some(Default::default()), privileges: Privileges::empty() });
         }
         self.find_role(name)?.map_or_else(|| fail!(UNDEFINED_OBJECT, "role \"{name}\" does not exist"), Ok)
+    }
+}
+
+/// A role's name in an `aclitem`.
+pub(super) fn spelt(name: &str) -> String {
+    match name.chars().all(|it| it.is_ascii_alphanumeric() || it == '_') {
+        true => name.to_owned(),
+        false => format!("\"{}\"", name.replace('"', "\"\"")),
     }
 }
 

@@ -1,4 +1,4 @@
-//! What the catalogs say of the session and of the cluster: settings, roles and databases.
+//! What the catalogs say of the session and of the cluster: settings and roles.
 //!
 //! None of it is in the database. The session sends it along with a statement whose words show that it is wanted.
 
@@ -45,22 +45,6 @@ const ENCODINGS: &str = "SQL_ASCII EUC_JP EUC_CN EUC_KR EUC_TW EUC_JIS_2004 UTF8
     SHIFT_JIS_2004";
 
 pub const TABLES: &[Table] = &[
-    Table {
-        name: "pg_database",
-        columns: "datdba=10 encoding=6 datlocprovider=c datallowconn=t dattablespace=1663 datcollate=C datctype=C.UTF-8",
-        rows: |context| {
-            // The session leaves it to us to say whether the statement's own database exists.
-            let exists = |(name, _): &&(String, i32)| !context.is_missing || *name != context.database;
-            let names =
-                Vec::from_iter(context.databases.as_deref().unwrap_or_default().iter().filter(exists));
-            let oids = oids_of(names.iter().map(|(name, _)| name));
-            names
-                .iter()
-                .zip(oids)
-                .map(|((name, limit), oid)| row![oid: oid, datname: name, datconnlimit: *limit])
-                .collect()
-        },
-    },
     Table {
         name: "pg_roles",
         columns: "rolpassword=********",
@@ -201,7 +185,7 @@ pub const BUILTINS: &[Builtin] = &[
     .has_effects(),
     define("pg_own_database", &[Text], Oid, |context, it| {
         // Another database may have the same hash, so an oid counts only beside the list that it is from.
-        let names = || context.databases.iter().flat_map(|all| all.iter()).map(|(name, _)| name);
+        let names = || context.databases.names().into_iter().flat_map(|all| all.iter()).map(|(name, _)| name);
         let listed = names().zip(oids_of(names())).find(|(name, _)| **name == context.database);
         let is_own =
             |text: &str| text == context.database || listed.is_some_and(|(_, oid)| text == oid.to_string());
@@ -256,7 +240,7 @@ fn setting((name, value): &(String, String)) -> Row {
 
 /// Nothing numbers databases or roles, so their oids are hashes of their names. Where two in a list have the same,
 /// neither keeps it, since a client may have learnt it from a list that had only the other.
-fn oids_of<'a>(names: impl Iterator<Item = &'a String>) -> Vec<Id> {
+pub(super) fn oids_of<'a>(names: impl Iterator<Item = &'a String>) -> Vec<Id> {
     let mut oids = Vec::from_iter(names.map(|name| oid_of(name)));
     let mut taken = BTreeSet::new();
     let shared: BTreeSet<_> = oids.iter().copied().filter(|&oid| !taken.insert(oid)).collect();

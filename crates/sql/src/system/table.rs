@@ -13,7 +13,7 @@ use crate::{
 
 /// These would list things that we have none of, or only the system's own. Any other that has no rows of ours is
 /// refused, since its being empty would be a wrong answer.
-const EMPTY: &str = "pg_amop pg_amproc pg_cast pg_conversion pg_db_role_setting \
+const EMPTY: &str = "pg_amop pg_amproc pg_cast pg_conversion \
     pg_event_trigger pg_foreign_data_wrapper pg_foreign_server pg_foreign_table \
     pg_group pg_largeobject pg_largeobject_metadata pg_opfamily \
     pg_parameter_acl pg_prepared_xacts pg_replication_origin \
@@ -119,8 +119,10 @@ pub static ALL: account::Lazy<Vec<SystemTable>> = account::Lazy::new(|| {
             super::triggers::TABLES,
             super::rights::TABLES,
             super::replication::TABLES,
+            &[super::databases::LIST],
             session::TABLES,
             information_schema::TABLES,
+            &[super::databases::SETTINGS],
         ]
         .into_iter()
         .flatten()
@@ -192,7 +194,7 @@ pub fn shelve(name: &str, context: &mut Context) -> Result<Range<usize>> {
         {
             true
         }
-        "pg_database" => context.databases.is_none(),
+        "pg_database" => context.databases.names().is_none(),
         "pg_roles" | "pg_user" | "pg_auth_members" => context.roles.is_none(),
         "pg_replication_slots" => super::replication::slots(context).map(|_| false)?,
         "pg_settings" => session::settings(context).is_err(),
