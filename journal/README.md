@@ -347,6 +347,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [Debezium published 0 for NULL after DROP NOT NULL](bug-debezium-turned-null-into-zero.md) | fixed |
 | history | [Dropping a merchant's slot dropped the fleet's](bug-dropping-a-merchants-slot-dropped-the-fleets.md) | fixed |
 | history | [Erased bytes stayed behind a long value, or came back with a late PUT](bug-erased-bytes-came-back.md) | fixed |
+| history | [Erased rows stayed in tables that nobody could see](bug-erased-rows-stayed-in-hidden-tables.md) | fixed |
 | history | [Expiry deleted pages that an acknowledged copy had pinned](bug-expiry-deletes-pinned-pages.md) | fixed |
 | history | [Four lost objects stopped every backup](bug-four-lost-objects-stop-every-backup.md) | fixed |
 | history | [`export` and `verify` read a killed backup half installed](bug-killed-backup-read-half-installed.md) | fixed |
@@ -374,6 +375,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A deferred trigger missed a later SET](bug-a-deferred-trigger-misses-a-later-setting.md) | fixed |
 | sql | [From `postgres`, asyncpg's lookup of an array's type was refused](bug-a-drivers-lookup-of-types-was-refused.md) | fixed |
 | sql | [A dump emptied the fleet's publication](bug-a-dump-emptied-the-fleets-publication.md) | fixed |
+| sql | [A dump lost its database's grants and settings](bug-a-dump-lost-its-databases-grants-and-settings.md) | fixed |
 | sql | [A constant that fails did not stop a write, if it was in a subquery](bug-a-failing-constant-did-not-stop-a-write.md) | fixed |
 | sql | [A subquery gave a row although its HAVING was false](bug-a-false-having-gave-a-row.md) | fixed |
 | sql | [An aggregate with FILTER left out rows of a frame that began after its row](bug-a-filtered-window-left-out-rows.md) | fixed |
