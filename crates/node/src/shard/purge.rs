@@ -33,8 +33,9 @@ const SHARDS_AT_ONCE: usize = 2;
 const PAGES_AT_ONCE: usize = 512;
 /// After each batch. Pages that are in memory are read without a wait, and would otherwise keep a thread for seconds.
 const PAUSE: Duration = Duration::from_millis(5);
-/// The longest that writers wait for it, if those pages have left memory again.
-const LONGEST_HOLD: Duration = Duration::from_millis(200);
+/// The longest that writers wait for it at each try, if those pages have left memory again. In a small or busy cache they
+/// always have, so the last try may fetch them.
+const HOLDS: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(2)];
 
 pub struct Purger {
     shared: Arc<Shared>,
@@ -122,7 +123,11 @@ impl Purger {
         for numbers in image.free_pages().await.map_err(|error| lost(shard, error))?.chunks(PAGES_AT_ONCE) {
             // This also fetches the pages, before the lock.
             if image.with_cleared(numbers).await.map_err(|error| lost(shard, error))?.is_some() {
-                self.prover.settle(self.clear(shard, numbers).await?, true).await?;
+                let ticket = match self.clear(shard, numbers, HOLDS[0]).await? {
+                    Some(ticket) => ticket,
+                    None => self.clear(shard, numbers, HOLDS[1]).await?.ok_or(Cause::Overloaded)?,
+                };
+                self.prover.settle(ticket, true).await?;
             }
             self.host.sleep(PAUSE).await;
         }
@@ -135,16 +140,23 @@ impl Purger {
         Ok(())
     }
 
-    /// Appends a change that clears those of these pages that are still free.
-    async fn clear(&self, shard: &Arc<Shard>, numbers: &[u32]) -> Result<Ticket, Refusal> {
+    /// Appends a change that clears those of these pages that are still free. `None` if it cannot read them within `hold`.
+    async fn clear(
+        &self,
+        shard: &Arc<Shard>,
+        numbers: &[u32],
+        hold: Duration,
+    ) -> Result<Option<Ticket>, Refusal> {
         let _lock = shard.lock(&self.host, Wait::new(Waiter::Alone)).await?;
         let tip = shard.tip(self.host.now())?;
-        let cleared = self.host.timeout(LONGEST_HOLD, tip.state.with_cleared(numbers)).await;
-        let Some(image) = cleared.ok_or(Cause::Overloaded)?.map_err(|error| lost(shard, error))? else {
-            return Ok(tip.read(&self.log));
+        let Some(cleared) = self.host.timeout(hold, tip.state.with_cleared(numbers)).await else {
+            return Ok(None);
+        };
+        let Some(image) = cleared.map_err(|error| lost(shard, error))? else {
+            return Ok(Some(tip.read(&self.log)));
         };
         let change = Change::new(image.clone(), image.delta_from(&tip.state));
-        self.writer.append(shard, &Part::new(shard.id.clone()), &tip, change, None, None)
+        self.writer.append(shard, &Part::new(shard.id.clone()), &tip, change, None, None).map(Some)
     }
 }
 
