@@ -205,6 +205,8 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [A COPY of scattered keys outgrows its node](bug-a-spilling-copy-kept-unchanged-pages.md) | open |
 | storage | [A tiny node outgrows its memory](bug-a-tiny-node-outgrows-its-memory.md) | open |
 | storage | [Cases that the fixes for damage and erasure left](bug-what-damage-and-size-still-keep.md) | open |
+| history | [A large copy stops a polled slot](bug-a-large-copy-stops-a-polled-slot.md) | open |
+| history | [The feed missed partitions, and a renamed backlog, from before an upgrade was finished](bug-the-feed-misses-partitions-during-an-upgrade.md) | open |
 | history | [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md) | open |
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
 | sql | [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md) | open |
@@ -341,6 +343,8 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [A stream never stored its position again once its node had been replaced](bug-a-stream-never-stored-its-position-again.md) | fixed |
 | history | [A stream's read stood still while it waited for something else](bug-a-streams-read-stood-still.md) | fixed |
 | history | [A transaction that could not move read behind the position that it was told](bug-a-transaction-that-cannot-move-reads-behind-its-position.md) | fixed |
+| history | [A younger publication skipped a slot's backlog](bug-a-younger-publication-skipped-the-backlog.md) | fixed |
+| history | [A copy's empty table stopped a reader's feed](bug-an-empty-table-stopped-a-readers-feed.md) | fixed |
 | history | [An erased merchant's rows stayed in the bucket, and in exports](bug-an-erased-merchant-stays.md) | fixed |
 | history | [A database that was damaged in both buckets stopped every backup](bug-damage-in-both-buckets-stopped-every-backup.md) | fixed |
 | history | [Debezium missed the commits between its snapshot and its stream](bug-debezium-missed-commits-after-its-snapshot.md) | fixed |
@@ -359,7 +363,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [A sequence's past changed when its database changed owner](bug-past-of-a-sequence-changes.md) | fixed |
 | history | [A large transaction's rows had positions before the last one's end](bug-positions-of-two-transactions-overlapped.md) | fixed |
 | history | [The clock stopped while the bucket refused every LIST](bug-the-clock-stops-while-listings-fail.md) | fixed |
-| history | [The feed missed partitions, and a renamed backlog, from before an upgrade was finished](bug-the-feed-misses-partitions-during-an-upgrade.md) | fixed |
 | history | [The feed waited without a bound](bug-the-feed-waited-without-a-bound.md) | fixed |
 | history | [The fleet's feed was silent about a copy, a drop and a narrowed publication](bug-the-fleets-feed-is-silent-about-three-things.md) | fixed |
 | history | [The fleet's feed left out tables that its publication named](bug-the-fleets-feed-left-out-published-tables.md) | fixed |

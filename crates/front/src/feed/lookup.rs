@@ -36,7 +36,7 @@ pub enum Lack {
     Tables(Event),
     /// Each table that is left, with the query for its rows. The last one's have been sent up to this window.
     Rows(Vec<(u32, String)>, Option<Window>),
-    /// At each of these moments: before the commit, after it, and if that is later, when the stream began.
+    /// At each of these moments: before the commit, after it, and if that is later, now.
     Lineage(u32, Vec<u64>),
 }
 
@@ -96,10 +96,15 @@ pub fn inserts(answer: &Answer) -> impl Iterator<Item = Vec<u8>> {
     })
 }
 
-/// From the answers for [`Lack::Lineage`]. Also says whether it holds for the table's later commits.
+/// From one of the answers for [`Lack::Lineage`].
+pub fn ancestors(answer: &Answer) -> Vec<String> {
+    rows(answer).flat_map(|[_, names]| names_in(&names)).collect()
+}
+
+/// From all of them. Also says whether it holds for the table's later commits.
 pub fn lineage(table: &Described, answers: &[Answer]) -> Result<(Lineage, bool)> {
     let row = |at: usize| answers.get(at).map(|it| rows::<2>(it).next().unwrap_or_default());
-    let [before, after, later] = [0, 1, 2].map(|at| row(at).map(|[_, ancestors]| names_in(&ancestors)));
+    let [before, after, later] = [0, 1, 2].map(|at| answers.get(at).map(ancestors));
     let publications =
         row(1).filter(|[text, _]| !text.is_empty()).map(|[text, _]| decode_publications(&text));
     let publications = publications.transpose()?.unwrap_or_default();

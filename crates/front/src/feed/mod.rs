@@ -4,6 +4,8 @@ pub mod lookup;
 pub mod pgoutput;
 pub mod slots;
 mod source;
+#[cfg(test)]
+mod tests;
 mod wanted;
 
 pub use source::{Commit, Feed, PATIENCE, Scope, Window, slot_is_lost};

@@ -34,6 +34,25 @@ struct Relation {
     operations: Operations,
     /// The message that describes it, until that has been sent.
     unsent: Option<Box<[u8]>>,
+    /// Its name, if it has row security.
+    guarded: Option<Box<str>>,
+    /// If they were looked up for the fleet: its ancestors, and the last moment at which it is known to have had those.
+    ancestors: Option<Box<(Vec<String>, u64)>>,
+}
+
+impl Relation {
+    /// For each change of its rows.
+    fn check_rights(&self, database: &str, bypasses_row_security: bool) -> Result<()> {
+        match &self.guarded {
+            Some(name) if !bypasses_row_security && self.operations != Operations::default() => {
+                fail!(
+                    INSUFFICIENT_PRIVILEGE,
+                    "permission denied for table {name} of database {database}: it has row security"
+                )
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 /// The transaction that is being spelt.
@@ -59,11 +78,12 @@ pub struct Encoder {
     /// Each with the position at which its transaction commits.
     commits: VecDeque<(Lsn, Commit)>,
     open: Option<Open>,
-    began_at: u64,
+    /// When it was given those commits.
+    loaded_at: u64,
 }
 
 impl Encoder {
-    pub fn new(own: &Arc<str>, options: &[(String, String)], now: u64) -> Result<Self> {
+    pub fn new(own: &Arc<str>, options: &[(String, String)]) -> Result<Self> {
         let (mut names, mut version) = (Vec::new(), "0");
         for (name, value) in options {
             match &**name {
@@ -86,7 +106,7 @@ impl Encoder {
             fail!(INVALID_PARAMETER, "publication_names parameter missing");
         }
         let (relations, oids_given, commits, open) = Default::default();
-        Ok(Self { wanted: Wanted::new(own, names), relations, oids_given, commits, open, began_at: now })
+        Ok(Self { wanted: Wanted::new(own, names), relations, oids_given, commits, open, loaded_at: 0 })
     }
 
     /// See [`Wanted::heed`].
@@ -122,7 +142,8 @@ impl Encoder {
     }
 
     /// Takes all the commits of a window, and keeps the transactions that commit at `from` or later.
-    pub fn load(&mut self, mut commits: Vec<Commit>, from: Lsn) {
+    pub fn load(&mut self, mut commits: Vec<Commit>, from: Lsn, now: u64) {
+        self.loaded_at = now;
         commits.sort_unstable_by(|a, b| {
             (a.stamp, a.transaction, &a.database).cmp(&(b.stamp, b.transaction, &b.database))
         });
@@ -228,26 +249,26 @@ impl Encoder {
         let database = &part.database;
         let lack = match (open.lack.take(), record.operation) {
             (None, Some(operation)) => {
-                open.change(self.relation(database, record.table)?, operation, record.body, sink);
+                let relation = self.relation(database, record.table)?;
+                relation.check_rights(database, bypasses_row_security)?;
+                open.change(relation, operation, record.body, sink);
                 None
             }
             (None, None) => match Event::of(record) {
                 Some(event) => self.meet(event, database, open.commit)?,
                 None => {
                     open.described.push(record.table);
-                    self.describe(part, record, &[], bypasses_row_security)?
+                    self.describe(part, record, &[])?
                 }
             },
-            (Some((Lack::Lineage(..), answers)), _) => {
-                self.describe(part, record, &answers, bypasses_row_security)?
-            }
+            (Some((Lack::Lineage(..), answers)), _) => self.describe(part, record, &answers)?,
             (Some((Lack::Tables(event), answers)), _) => {
                 let descriptions = lookup::descriptions(&answers[0])?;
                 // Those that the transaction has changed go by the names that it gave them.
                 let mut tables = records(&descriptions).collect::<Result<Vec<_>>>()?;
                 tables.retain(|it| !open.described.contains(&it.table));
                 for &table in &tables {
-                    self.describe(part, table, &[], bypasses_row_security)?;
+                    self.describe(part, table, &[])?;
                 }
                 match event {
                     Event::Copied => self.begin_copy(database, &tables)?,
@@ -262,6 +283,7 @@ impl Encoder {
                 let relation = self.relation(database, *table)?;
                 for body in lookup::inserts(answer) {
                     *budget = budget.saturating_sub(RECORD_BYTES + body.len());
+                    relation.check_rights(database, bypasses_row_security)?;
                     open.change(relation, Operation::Insert, &body, sink);
                 }
                 let sent = answer.window.as_deref().copied().filter(|it| it.has_more);
@@ -326,37 +348,38 @@ impl Encoder {
     }
 
     /// `looked_up` has the answers for the table's lineage, if it has lacked that.
-    fn describe(
-        &mut self,
-        part: &Commit,
-        record: Record,
-        looked_up: &[Answer],
-        bypasses_row_security: bool,
-    ) -> Result<Option<Lack>> {
+    fn describe(&mut self, part: &Commit, record: Record, looked_up: &[Answer]) -> Result<Option<Lack>> {
         let key = (part.database.clone(), record.table);
-        let (mut digest, known) = (blake3::hash(record.body), self.relations.get(&key));
-        if known.is_some_and(|known| known.digest == digest) {
-            return Ok(None);
+        let (mut digest, mut ancestors) = (blake3::hash(record.body), None);
+        if let Some(known) = self.relations.get_mut(&key).filter(|known| known.digest == digest) {
+            // A node of format 12 attaches a partition with no event, so an answer holds only for the commits before it.
+            match (known.ancestors.as_deref_mut().filter(|(_, until)| *until < part.stamp), looked_up) {
+                (None, _) => return Ok(None),
+                (_, []) => {
+                    return Ok(Some(Lack::Lineage(record.table, vec![self.loaded_at.max(part.stamp)])));
+                }
+                (Some((earlier, until)), [now]) if *earlier == lookup::ancestors(now) => {
+                    *until = self.loaded_at;
+                    return Ok(None);
+                }
+                _ => known.digest = blake3::hash(&[]),
+            }
         }
+        let known = self.relations.get(&key);
         let (database, mut table) = (&*key.0, Described::decode(record.body)?);
-        if !looked_up.is_empty() {
+        if let [_, after, ..] = looked_up {
             let holds;
             (table.lineage, holds) = lookup::lineage(&table, looked_up)?;
             digest = if holds { digest } else { blake3::hash(&[]) };
+            let is_fleet = *self.wanted.own == *ALWAYS_THERE;
+            ancestors = is_fleet.then(|| Box::new((lookup::ancestors(after), self.loaded_at)));
         } else if table.lacks_lineage && self.wanted.depends_on_lineage(database, &table) {
-            let later = Some(self.began_at).filter(|&it| it > part.stamp);
+            let later = Some(self.loaded_at).filter(|&it| it > part.stamp);
             let moments = [part.stamp - 1, part.stamp].into_iter().chain(later);
             return Ok(Some(Lack::Lineage(record.table, moments.collect())));
         }
         let operations = self.wanted.operations(database, &table);
         let is_published = operations != Operations::default();
-        if is_published && table.has_row_security && !bypasses_row_security {
-            fail!(
-                INSUFFICIENT_PRIVILEGE,
-                "permission denied for table {} of database {database}: it has row security",
-                table.name
-            );
-        }
         let (is_fleet, is_own) = (*self.wanted.own == *ALWAYS_THERE, *self.wanted.own == *database);
         let oid = known.map(|known| known.oid).or((!is_fleet).then_some(key.1)).unwrap_or_else(|| {
             self.oids_given += 1;
@@ -364,12 +387,12 @@ impl Encoder {
         });
         let schema = schema_in_feed(&self.wanted.own, database, table.schema.as_deref());
         let unsent = is_published.then(|| relation_message(oid, &schema, &table, is_own));
-        self.relations.insert(key, Relation { oid, digest, operations, unsent });
+        let guarded = table.has_row_security.then(|| table.name.into());
+        self.relations.insert(key, Relation { oid, digest, operations, unsent, guarded, ancestors });
         Ok(None)
     }
 
-    /// For one whose publications have changed, or who has lost the right to bypass row security.
-    pub fn check_tables_again(&mut self) {
+    fn check_tables_again(&mut self) {
         self.relations.values_mut().for_each(|relation| relation.digest = blake3::hash(&[]));
     }
 }

@@ -18,7 +18,7 @@ pub struct Wanted {
     pub own: Arc<str>,
     pub names: Vec<String>,
     /// The publications that have those names now.
-    named: Vec<Publication>,
+    pub named: Vec<Publication>,
     /// Those that the names stood for in the window that is being spelt.
     in_force: Vec<Publication>,
     /// Until then, it takes the present ones for those.

@@ -25,6 +25,7 @@ mod dotted;
 mod express;
 mod extended;
 mod fairness;
+mod gaps;
 mod grantees;
 mod late_settings;
 mod leaving;

@@ -47,8 +47,12 @@ impl<B: Backend> Session<'_, B> {
 
     /// What a consumer on `postgres` had asked for, by the publications of a past moment.
     async fn publications_at(&mut self, moment: u64, encoder: &Encoder) -> Result<Vec<Publication>> {
+        Ok(encoder.wanted.among(&self.all_publications_at(moment).await?))
+    }
+
+    pub(super) async fn all_publications_at(&mut self, moment: u64) -> Result<Vec<Publication>> {
         let answer = self.look_up(Lookup::new(&self.own, moment, PUBLICATIONS)).await?;
-        Ok(encoder.wanted.among(&decode_publications(&String::from_iter(rows(&answer).map(|[text]| text)))?))
+        decode_publications(&String::from_iter(rows(&answer).map(|[text]| text)))
     }
 
     /// Cuts one of the fleet's windows short where its publications change, and has the encoder go by those that were in force.

@@ -13,7 +13,7 @@ use sql::{
 };
 use values::{Result, SqlError, SqlState, Type, Value, fail};
 
-use super::{Origin, Session, TEXT, transaction::Status};
+use super::{Origin, Session, TEXT, gaps::Gap, transaction::Status};
 use crate::{
     Backend, Feed, Window,
     feed::{
@@ -69,6 +69,8 @@ pub struct Stream {
     looks_at: Instant,
     failing_since: Option<Instant>,
     bypasses_row_security: bool,
+    /// Where it must stop, once that has been looked for with its present publications.
+    gap: Option<Option<Gap>>,
     /// For the encoder.
     room: Room,
 }
@@ -168,8 +170,7 @@ impl<B: Backend> Session<'_, B> {
     }
 
     async fn open_stream(&mut self, slot: &str, from: Lsn, options: &[(String, String)]) -> Result<Stream> {
-        let (mut encoder, mut slot) =
-            (Encoder::new(&self.own, options, self.now() as u64)?, self.take_slot(slot, false).await?);
+        let (mut encoder, mut slot) = (Encoder::new(&self.own, options)?, self.take_slot(slot, false).await?);
         let (confirmed, host) = (slot.listed.confirmed, &self.front.host);
         let asked = from.max(confirmed);
         let quiet = slot
@@ -203,6 +204,7 @@ impl<B: Backend> Session<'_, B> {
             spoke_at: host.now(),
             looks_at: host.now(),
             failing_since: None,
+            gap: None,
             bypasses_row_security: false,
             room: Room::new(host, &self.front.transit, self.access.tenant().as_deref(), &self.own),
         })
@@ -231,26 +233,38 @@ impl<B: Backend> Session<'_, B> {
         // A merchant's window is empty if its publication has been dropped, and the slot must not pass that in silence.
         if self.sees_schemas() || !window.commits.is_empty() {
             let encoder = &mut stream.encoder;
-            if self.heed_publications(encoder).await?
-                || !self.sees_schemas() && self.heed_past_publications(encoder, window).await?
-            {
+            if self.heed_publications(encoder).await? {
+                stream.gap = None;
+                return Ok(false);
+            } else if !self.sees_schemas() && self.heed_past_publications(encoder, window).await? {
                 return Ok(false);
             }
         }
+        self.stop_at_gap(stream, window).await?;
         self.check_stream_rights(stream).await?;
-        stream.encoder.load(std::mem::take(&mut window.commits), stream.from);
+        stream.encoder.load(std::mem::take(&mut window.commits), stream.from, self.now() as u64);
         stream.room.insist(stream.encoder.size_in_bytes());
         Ok(true)
+    }
+
+    async fn stop_at_gap(&mut self, stream: &mut Stream, window: &mut Window) -> Result<()> {
+        let passed = stream.from.passed_stamp();
+        if stream.gap.is_none() && passed < window.through {
+            stream.gap = Some(Box::pin(self.first_gap(&stream.encoder.wanted.named, passed)).await?);
+        }
+        match &stream.gap {
+            Some(Some(gap)) if passed >= gap.after => return Err(gap.error.clone()),
+            Some(Some(gap)) => window.end_by(gap.after),
+            _ => {}
+        }
+        Ok(())
     }
 
     async fn check_stream_rights(&mut self, stream: &mut Stream) -> Result<()> {
         self.unchecked = None;
         self.keep_rights_fresh().await;
         self.check_feed_access(stream.slot.identity).await?;
-        let bypasses = self.privileges_of_feed().contains(Privileges::CREATE);
-        if std::mem::replace(&mut stream.bypasses_row_security, bypasses) && !bypasses {
-            stream.encoder.check_tables_again();
-        }
+        stream.bypasses_row_security = self.privileges_of_feed().contains(Privileges::CREATE);
         Ok(())
     }
 
@@ -481,7 +495,10 @@ impl<B: Backend> Session<'_, B> {
             if *bytes > MAX_FETCHED_BYTES {
                 let message = format!("one call may fetch {} MiB of changes", MAX_FETCHED_BYTES >> 20);
                 return Err(SqlError::new(SqlState::LIMIT_EXCEEDED, message)
-                    .with_hint("Ask for fewer, or use START_REPLICATION."));
+                    .with_hint(format!(
+                    "Ask for fewer, or use START_REPLICATION. The transaction that does not fit ends at '{}'.",
+                    commit.unwrap_or_default().next()
+                )));
             }
         }
         Ok(())
@@ -499,8 +516,15 @@ impl<B: Backend> Session<'_, B> {
             let mut window = self
                 .unless_stopped(feed.read(stream.encoder.scope(), stream.from.passed_stamp(), false))
                 .await?;
-            if !self.load_window(stream, &mut window).await? {
-                continue;
+            match self.load_window(stream, &mut window).await {
+                Ok(true) => {}
+                Ok(false) => continue,
+                Err(error)
+                    if may_stop_short && !rows.is_empty() && error.state == SqlState::UNDEFINED_OBJECT =>
+                {
+                    return Ok(rows);
+                }
+                Err(error) => return Err(error),
             }
             while let Some(commit) = stream.encoder.next_commit() {
                 if up_to.is_some_and(|end| commit >= end) || most.is_some_and(|most| rows.len() >= most) {

@@ -1,0 +1,99 @@
+//! Finds the stretches of a slot's backlog in which its publication did not exist.
+//!
+//! A database records a row only for the publications that it then has. So a stream that is asked for a younger one, or for one
+//! that was dropped and made again, must stop where PostgreSQL would. No record says whether rows changed in such a stretch,
+//! so its tables are compared at both ends.
+
+use sql::feed::{Lsn, Publication};
+use values::{Result, SqlError, SqlState};
+
+use super::Session;
+use crate::{Backend, feed::lookup::Lookup, roles::store::rows};
+
+pub struct Gap {
+    /// The last moment whose changes can be sent.
+    pub after: u64,
+    pub error: SqlError,
+}
+
+impl<B: Backend> Session<'_, B> {
+    /// The first after a moment, for any of these publications of the session's database.
+    pub(super) async fn first_gap(
+        &mut self,
+        publications: &[Publication],
+        after: u64,
+    ) -> Result<Option<Gap>> {
+        let mut gaps = Vec::new();
+        for publication in publications.iter().filter(|it| !it.is_of_fleet()) {
+            gaps.extend(self.gap_of(publication, after).await?);
+        }
+        Ok(gaps.into_iter().min_by_key(|gap| gap.after))
+    }
+
+    async fn gap_of(&mut self, wanted: &Publication, mut after: u64) -> Result<Option<Gap>> {
+        let mut meant = self.meant_at(after, wanted).await?;
+        while meant != Some(wanted.id) {
+            let (mut last, mut next) = (after, self.present_position().await?.passed_stamp());
+            if self.meant_at(next, wanted).await? == meant {
+                return Err(SqlError::new(SqlState::RETRY, "the publication is being changed"));
+            }
+            while last + 1 < next {
+                let middle = last.midpoint(next);
+                *if self.meant_at(middle, wanted).await? == meant { &mut last } else { &mut next } = middle;
+            }
+            let successor = self.meant_at(next, wanted).await?;
+            if let (None, Some(id)) = (meant, successor) {
+                let tables = self.tables_at(next, id).await?;
+                if self.sums_at(after, &tables).await? != self.sums_at(last, &tables).await? {
+                    return Ok(Some(Gap { after, error: was_missing(&wanted.name, last) }));
+                }
+            }
+            (after, meant) = (next, successor);
+        }
+        Ok(None)
+    }
+
+    /// The id of that publication if it existed, or else of the one that had its name.
+    async fn meant_at(&mut self, moment: u64, wanted: &Publication) -> Result<Option<u32>> {
+        let all = self.all_publications_at(moment).await?;
+        let itself = all.iter().find(|it| it.id == wanted.id);
+        Ok(itself.or_else(|| all.iter().find(|it| it.name == wanted.name)).map(|it| it.id))
+    }
+
+    /// An array of their oids.
+    async fn tables_at(&mut self, moment: u64, publication: u32) -> Result<String> {
+        let all = self.all_publications_at(moment).await?;
+        let name = all.iter().find(|it| it.id == publication).map_or("", |it| &it.name).replace('\'', "''");
+        let query = format!(
+            "SELECT ARRAY(SELECT c.oid FROM pg_publication_tables JOIN pg_namespace n ON nspname = schemaname \
+             JOIN pg_class c ON relnamespace = n.oid AND relname = tablename WHERE pubname = '{name}')"
+        );
+        let answer = self.look_up(Lookup::new(&self.own, moment, &query)).await?;
+        Ok(rows(&answer).map(|[oids]| oids).collect())
+    }
+
+    /// For each of those that has rows: its oid, their count, and the sum of their hashes.
+    async fn sums_at(&mut self, moment: u64, tables: &str) -> Result<Vec<[String; 3]>> {
+        let query = format!(
+            "SELECT c.oid, format('%I.%I', nspname, relname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace \
+             WHERE c.oid = ANY ('{tables}') ORDER BY 1"
+        );
+        let (names, mut sums) = (self.look_up(Lookup::new(&self.own, moment, &query)).await?, Vec::new());
+        for [oid, name] in Vec::from_iter(rows(&names)) {
+            let query = format!(
+                "SELECT {oid}, count(*), sum(hashtextextended(bucketbound_row::text, 0)) FROM {name} bucketbound_row HAVING count(*) > 0"
+            );
+            sums.extend(rows(&self.look_up(Lookup::new(&self.own, moment, &query)).await?));
+        }
+        Ok(sums)
+    }
+}
+
+fn was_missing(name: &str, until: u64) -> SqlError {
+    SqlError::new(SqlState::UNDEFINED_OBJECT, format!("publication \"{name}\" does not exist"))
+        .with_detail("Its tables changed after the slot's position, and before it was created.")
+        .with_hint(format!(
+            "Ask for a publication of that time. Or pass those changes with pg_replication_slot_advance to '{}', and copy the tables afresh.",
+            Lsn::after(until)
+        ))
+}

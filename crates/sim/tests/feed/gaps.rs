@@ -1,0 +1,88 @@
+//! Where a slot must stop, and where it must not.
+
+use super::{CREATE, INSERTS, SECOND, ask, ask_as, consume, on_one_node, until_it_fails};
+
+const PUBLISH: &str = "CREATE PUBLICATION feed FOR TABLE dues";
+const DROP: &str = "DROP PUBLICATION feed";
+const WRITE: &str = "INSERT INTO dues VALUES (1)";
+
+#[test]
+fn a_slot_stops_exactly_if_its_tables_changed_while_its_publication_was_missing() {
+    let replace = format!("{DROP}; {PUBLISH}");
+    for database in ["shop", "postgres"] {
+        for (steps, expected) in [
+            (&["CREATE PUBLICATION earlier FOR TABLE dues", CREATE, WRITE, PUBLISH][..], "42704"),
+            (&[CREATE, "UPDATE dues SET n = 2", PUBLISH], "42704"),
+            (&[PUBLISH, CREATE, DROP, WRITE, PUBLISH], "42704"),
+            (&[PUBLISH, CREATE, &replace, DROP, WRITE, PUBLISH, &replace], "42704"),
+            (&[CREATE, "DROP TABLE dues; CREATE TABLE dues AS SELECT 7 AS n", PUBLISH], "42704"),
+            (&[CREATE, "DROP TABLE dues; CREATE TABLE dues (n int)", PUBLISH], "1"),
+            (&[CREATE, "CREATE TABLE other AS SELECT 1", "CREATE INDEX ON dues (n)", PUBLISH], "1"),
+            (&[PUBLISH, CREATE, WRITE, DROP, PUBLISH], "2"),
+            (&[PUBLISH, CREATE, WRITE, &replace], "2"),
+        ] {
+            on_one_node(100 * SECOND, async |cluster| {
+                let own = async |sql| ask_as(cluster, "postgres", database, sql).await;
+                for &sql in ["CREATE TABLE dues AS SELECT 0 AS n"].iter().chain(steps).chain([&WRITE]) {
+                    assert_eq!(own(sql).await, if sql == CREATE { "slot" } else { "" });
+                }
+                assert_eq!(own(INSERTS).await, expected, "{database}: {steps:?}");
+            });
+        }
+    }
+}
+
+#[test]
+fn what_is_before_a_gap_is_sent_first() {
+    on_one_node(100 * SECOND, async |cluster| {
+        let own = async |sql| ask_as(cluster, "postgres", "shop", sql).await;
+        for sql in ["CREATE TABLE dues (n int)", PUBLISH, CREATE, WRITE, DROP, WRITE, PUBLISH, WRITE] {
+            assert_eq!(own(sql).await, if sql == CREATE { "slot" } else { "" });
+        }
+        assert_eq!([own(INSERTS).await, own(INSERTS).await], ["1", "42704"]);
+    });
+}
+
+#[test]
+fn a_running_stream_does_not_pass_such_a_gap() {
+    on_one_node(100 * SECOND, async |cluster| {
+        let own = async |sql| ask_as(cluster, "postgres", "shop", sql).await;
+        assert_eq!(
+            [own("CREATE TABLE dues (n int)").await, own(PUBLISH).await, own(CREATE).await],
+            ["", "", "slot"]
+        );
+        let running = consume(cluster, "postgres", "shop").await;
+        for sql in [DROP, WRITE, PUBLISH, WRITE] {
+            assert_eq!(own(sql).await, "");
+        }
+        let stops = async |mut consumer| {
+            let (rows, failure) = until_it_fails(&mut consumer).await;
+            assert_eq!((rows, failure.code()), (0, Some("42704")), "{failure}");
+        };
+        stops(running).await;
+        stops(consume(cluster, "postgres", "shop").await).await;
+    });
+}
+
+#[test]
+fn a_copy_without_hidden_rows_stops_no_reader() {
+    on_one_node(100 * SECOND, async |cluster| {
+        for sql in [
+            "CREATE ROLE clerk LOGIN; GRANT SELECT ON ALL DATABASES TO clerk",
+            "CREATE TABLE shop.cards (n int); ALTER TABLE shop.cards ENABLE ROW LEVEL SECURITY",
+            "CREATE PUBLICATION feed FOR TABLE cards WITH (databases = 'copy*')",
+        ] {
+            assert_eq!(ask(cluster, sql).await, "");
+        }
+        assert_eq!(ask_as(cluster, "clerk", "postgres", CREATE).await, "slot");
+        for (sql, expected) in [
+            ("CREATE DATABASE copy1 TEMPLATE shop", "0"),
+            ("DROP DATABASE copy1", "0"),
+            ("INSERT INTO shop.cards VALUES (1)", "0"),
+            ("CREATE DATABASE copy2 TEMPLATE shop", "42501"),
+        ] {
+            assert_eq!(ask(cluster, sql).await, "");
+            assert_eq!(ask_as(cluster, "clerk", "postgres", INSERTS).await, expected, "{sql}");
+        }
+    });
+}

@@ -1,0 +1,20 @@
+# A younger publication skipped a slot's backlog
+
+Kind: bug. Area: history. Status: fixed.
+
+An independent test of the connectors, run by a model, moved a subscriber that was behind to a new publication. It also dropped one and made it again beside a writer. Each time the subscriber lost rows with no error. PostgreSQL stops with 42704.
+
+A row is recorded only for the publications of its time, and a stream checked only that its own exists now.
+
+A stream now looks up its publication at its first position, and again whenever that changes. If it was missing, halving finds for how long, and its tables' counts and hashes are compared at both ends of that stretch.
+If they differ, the stream sends what came before, and stops with 42704. Changes that cancel out pass, and so do those within the transaction that drops or creates the publication.
+
+| Not built | Why |
+|---|---|
+| Stop wherever it was missing | Making a slot and then its publication works in PostgreSQL |
+| Stop if the database's version has changed | So it does for an index, a grant or a sequence |
+| Log an event at the drop | It says nothing of rows, and the last release logs none |
+
+It costs each stream and each poll one read of the past. A missing publication costs about 30 more, and two scans of its tables. Commits cost no more.
+
+The tests are in `crates/sim/tests/feed/gaps.rs`.
