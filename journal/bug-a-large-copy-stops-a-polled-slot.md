@@ -7,4 +7,4 @@ A model found it by reading [the fix that sends copies](bug-the-fleets-feed-is-s
 The call's rows are held in the session and then sent with its query, so a higher bound would only move the failure. Ending a call within a transaction would show its consumer a part of one.
 The error now gives the transaction's end. What is left to try is to send a bare call's rows in windows, as a large result is.
 
-It has no test yet. One in the simulator, with 340 rows of 100 KB, had not ended after two minutes, and we do not know why.
+The test is `known_bug_a_large_copy_stops_a_polled_slot`, on real nodes. In the simulator the same steps had not ended after two minutes, and we do not know why.

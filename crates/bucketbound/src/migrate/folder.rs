@@ -161,8 +161,10 @@ impl File {
 fn check_query(query: &Query, runs_alone: bool) -> Result<()> {
     ensure!(!query.manages_database, "a file cannot create, alter or drop a database");
     let tokens = Lexer::new(&query.template).all().map_err(explain)?;
+    let words = Vec::from_iter(query.template.split_ascii_whitespace()).join(" ").to_ascii_lowercase();
+    let is_in_code = words.contains("drop owned by");
     ensure!(
-        !Cursor::new(&query.template, &tokens).eat("drop owned"),
+        !is_in_code && !Cursor::new(&query.template, &tokens).eat("drop owned"),
         "DROP OWNED revokes grants on every database. Run it by itself"
     );
     if let Some(database) = &query.names.qualifier {
@@ -205,6 +207,7 @@ mod tests {
             ("PREPARE p AS DELETE FROM m2.public.t; EXECUTE p", "names the database \"m2\""),
             ("DROP DATABASE m2", "drop a database"),
             ("drop /* it all */ owned by mill", "on every database"),
+            ("DO $$ BEGIN DROP\n  OWNED BY mill; END $$", "on every database"),
             ("CREATE USER mill", "whole cluster"),
             ("CREATE INDEX CONCURRENTLY ON t (a)", "Leave out CONCURRENTLY"),
             ("COPY t FROM STDIN", "Use INSERT"),

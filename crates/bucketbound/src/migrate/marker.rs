@@ -16,7 +16,10 @@ const FILLERS: [&str; 12] = [
     "sql",
 ];
 const UP: [&str; 4] = ["up", "ups", "upgrade", "forward"];
-const DOWN: [&str; 8] = ["down", "downs", "downgrade", "rollback", "undo", "revert", "backward", "reverse"];
+const DOWN: [&str; 9] =
+    ["down", "downs", "downgrade", "rollback", "undo", "revert", "backward", "backwards", "reverse"];
+/// How a word begins that is meant for a tool.
+const SIGNS: [&str; 5] = ["+goose", "+migrate", "+micrate", "migrate:", "//@"];
 /// What else may follow `+goose` or its like.
 const ANNOTATIONS: [&str; 4] = ["statementbegin", "statementend", "no", "envsub"];
 /// What a heading may be drawn with.
@@ -113,14 +116,37 @@ fn words(text: &str) -> impl Iterator<Item = &str> {
 fn is_garbled(heading: &str) -> bool {
     match Vec::from_iter(heading.split_whitespace())[..] {
         ["+goose" | "+migrate" | "+micrate", word, ..] => !ANNOTATIONS.contains(&word),
-        [word] if word.strip_prefix("migrate:").is_some_and(|rest| !rest.is_empty()) => true,
-        _ => heading.contains("!downs"),
+        [word, ..]
+            if SIGNS.iter().any(|sign| word.strip_prefix(sign).is_some_and(|rest| !rest.is_empty())) =>
+        {
+            true
+        }
+        [word] if word.starts_with('!') && word.ends_with('s') => true,
+        _ => ["!downs", "create above", "/ drop below"].iter().any(|part| heading.contains(part)),
     }
 }
 
+/// Whether a word is that one, even with two neighbouring letters swapped.
+fn is_typed_for(word: &str, meant: &str) -> bool {
+    let swapped = |at| {
+        let mut letters = meant.as_bytes().to_vec();
+        letters.swap(at - 1, at);
+        letters
+    };
+    word == meant || (1..meant.len()).any(|at| swapped(at) == word.as_bytes())
+}
+
 fn lookalike(comment: &str) -> Option<Marker> {
-    let heading = &*comment.trim_matches(RULES).trim().replace("roll back", "rollback");
-    let half = |word| UP.contains(&word).then_some(Half::Up).or(DOWN.contains(&word).then_some(Half::Down));
+    let heading = &*comment
+        .trim_matches(RULES)
+        .trim()
+        .replace("roll back", "rollback")
+        .replace("roll-back", "rollback");
+    let half = |word| {
+        UP.contains(&word)
+            .then_some(Half::Up)
+            .or(DOWN.iter().any(|it| is_typed_for(word, it)).then_some(Half::Down))
+    };
     let is_signed =
         heading.starts_with(['+', '!', '@']) || ["migrate:", "//"].iter().any(|it| heading.starts_with(it));
     let signed = words(heading).take(2).find_map(half).filter(|_| is_signed);

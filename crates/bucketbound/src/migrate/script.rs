@@ -292,7 +292,15 @@ mod tests {
         "SELECT $body$\n-- migrate:down\n$body$;",
         "SELECT 1 +\n-- Downgrade\n2;",
     ];
-    const IN_DOUBT: [&str; 22] = [
+    const IN_DOUBT: [&str; 30] = [
+        "-- migrate:don transaction:false",
+        "-- +gooseDown",
+        "-- !Dons",
+        "-- //@UDO",
+        "---- create above/drop bellow ----",
+        "-- Dwon Migration",
+        "-- Roll-back",
+        "-- Backwards",
         "---- down migrations (only for development)",
         "-- Invoices !Downs",
         "-- +goose Dwon",

@@ -149,3 +149,20 @@ async fn applications_such_as_debezium_copy_follow_and_resume() {
     })
     .await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "one call may fetch")]
+async fn known_bug_a_large_copy_stops_a_polled_slot() {
+    let both = Both::start().await;
+    for sql in [
+        "CREATE TABLE shop.files AS SELECT repeat('x', 100000) FROM generate_series(1, 340)",
+        "CREATE PUBLICATION feed FOR TABLE files WITH (databases = 'copy')",
+        "SELECT pg_create_logical_replication_slot('slot', 'pgoutput')",
+        "CREATE DATABASE copy TEMPLATE shop",
+    ] {
+        ask(&both.ours, "postgres", sql).await;
+    }
+    let inserts = "SELECT count(*) FROM pg_logical_slot_get_binary_changes('slot', NULL, NULL, \
+        'proto_version', '1', 'publication_names', 'feed') WHERE get_byte(data, 0) = ascii('I')";
+    assert_eq!(ask(&both.ours, "postgres", inserts).await.trim(), "340");
+}
