@@ -97,6 +97,10 @@ async fn open_target(host: &Host, location: &Location, source: &ClusterKey) -> a
     let target = Target::new(host, &bucket);
     target.reserve(source.fingerprint()).await?;
     bucket.raise_format(bucket::format::active()).await.map_err(anyhow::Error::msg)?;
-    ClusterKey::adopt(&bucket).await?;
+    if let Err(damage) = ClusterKey::adopt(&bucket).await {
+        eprintln!("The target gets a new key, since no node has used this one: {damage}");
+        bucket.delete(vec![ClusterKey::OBJECT.into()]).await;
+        ClusterKey::adopt(&bucket).await?;
+    }
     Ok(target)
 }

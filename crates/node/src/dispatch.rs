@@ -349,6 +349,7 @@ impl Incarnation {
             Task::Revision => Ok(Reply::Revision(shard.revision())),
             Task::Exists => Box::pin(self.local.exists(&shard)).await,
             Task::Snapshot { fresh } => Box::pin(self.snapshotter.snapshot_on_request(&shard, fresh)).await,
+            Task::SecureDrop => Box::pin(self.snapshotter.secure_drop(&shard)).await.map(|()| Reply::Done),
         };
         let result = match may_commit && result.is_ok() {
             true => self.parking.await_witness(&shard).await.and(result),

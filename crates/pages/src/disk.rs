@@ -145,14 +145,17 @@ impl Disk {
         Some(bytes.into())
     }
 
-    /// Reads part of one piece, unchecked. It never blocks, so it finds only what the kernel has in its page cache.
-    pub fn read_at_once(&self, nonce: u64, range: &Range<u64>) -> Option<Bytes> {
+    /// Reads part of one piece of an object of this `length`. It never blocks, so it finds only what the kernel has in its page cache.
+    pub fn read_at_once(&self, nonce: u64, length: u64, range: &Range<u64>) -> Option<Bytes> {
         let Files { frames, without_waiting, .. } = self.files.get()?;
-        let slot = self.slots.lock().touch(tags(nonce, range).next()?)?;
-        let (mut bytes, at) =
-            (vec![0; (range.end - range.start) as usize], offset(slot) + range.start % FRAME_BYTES as u64);
-        let read = preadv2(frames, &mut [IoSliceMut::new(&mut bytes)], at, *without_waiting);
-        (read == Ok(bytes.len())).then(|| bytes.into())
+        let (tag, skipped) = (tags(nonce, range).next()?, range.start as usize % FRAME_BYTES);
+        let slot = self.slots.lock().touch(tag)?;
+        let piece = FRAME_BYTES.min(skipped + length.checked_sub(range.start)? as usize);
+        let (mut bytes, end) =
+            (vec![0; piece + CHECKSUM_BYTES], skipped + (range.end - range.start) as usize);
+        let read = preadv2(frames, &mut [IoSliceMut::new(&mut bytes)], offset(slot), *without_waiting);
+        let is_sound = read == Ok(bytes.len()) && bytes[piece..] == checksum(tag, &bytes[..piece]);
+        (is_sound && end <= piece).then(|| Bytes::from(bytes).slice(skipped..end))
     }
 
     /// Blocks.
@@ -221,5 +224,23 @@ impl Slots {
             }
         }
         self.free.pop().map(|slot| slot as usize)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn part_of_a_damaged_slot_is_a_miss() {
+        let (disk, folder) = (Disk::default(), tempfile::tempdir_in("/dev/shm").unwrap());
+        disk.open(folder.path(), Some(1 << 20)).unwrap();
+        let length = FRAME_BYTES as u64 + 100;
+        disk.write(5, 0, &vec![7; length as usize]);
+        for (slot, range) in [(0, 10..20), (1, length - 90..length - 80)] {
+            assert_eq!(disk.read_at_once(5, length, &range).unwrap()[..], [7; 10]);
+            disk.files.get().unwrap().frames.write_all_at(&[8], offset(slot) + 15).unwrap();
+            assert_eq!(disk.read_at_once(5, length, &range), None);
+        }
     }
 }

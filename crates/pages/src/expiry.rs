@@ -68,8 +68,11 @@ pub struct Garbage {
 impl Garbage {
     /// A pin goes before its receipt, which is the only way to find it. Returns false if anything is left.
     pub async fn delete(mut self, bucket: &Bucket) -> bool {
-        let pins_left = bucket.delete(self.keys.iter().filter_map(|key| pin_of_receipt(key)).collect()).await;
-        self.keys.retain(|key| pin_of_receipt(key).is_none_or(|pin| !pins_left.contains(&pin)));
+        let pins = self.keys.iter().filter_map(|key| pin_of_receipt(key)).flat_map(pin::with_twin).collect();
+        let pins_left = bucket.delete(pins).await;
+        self.keys.retain(|key| {
+            pin_of_receipt(key).is_none_or(|pin| !pins_left.iter().any(|left| left.starts_with(&pin)))
+        });
         bucket.delete(self.keys).await.is_empty() && pins_left.is_empty()
     }
 }
@@ -78,6 +81,15 @@ impl Expiry {
     /// Whether we have yet to publish, so that nothing is garbage.
     pub fn is_inherited(&self) -> bool {
         !self.has_published
+    }
+
+    /// Sees to it that the pin of a fork that still borrows is stored twice.
+    pub async fn mend_pin(&self) {
+        if let Ok(root) = self.newest.root().await
+            && let Some(pin) = &root.pin
+        {
+            self.newest.shelf.store.mend_pin(&self.newest.shelf.prefix, pin).await;
+        }
     }
 
     /// All that images may stand on.

@@ -1,9 +1,11 @@
 //! Pins, which keep a shard from deleting what a [fork](crate::fork) of it has borrowed.
 //!
-//! A pin is two empty objects, so that each side finds its own with one short listing, however many forks there are.
+//! A pin is three empty objects, so that the bucket can lose any one, and each side finds its own with one short listing,
+//! however many forks there are.
 //!
 //! ```text
 //! <hash>/pins/<lender><what>/<fork><upload>              the pin, which the lender heeds
+//! <hash>/pins/<lender><what>/<fork><upload>.copy         from format 13, its twin, which is heeded alike
 //! <hash>/pages/<fork><upload>.pin/<lender><what>         its receipt, among the fork's own objects
 //! ```
 //!
@@ -15,10 +17,11 @@
 //! *then* checks that the lender still needs the snapshot itself. So one of the two sees the other.
 //!
 //! A repeated PUT can also bring a pin back after its receipt has gone. The lender cannot tell that from a lost receipt,
-//! so it never deletes a pin. It puts the receipt back, and has the fork look again.
+//! so it deletes no pin on what is still there. It puts the receipt back, and has the fork look again.
 
 use bucket::{Class, KEYS_PER_REQUEST};
 use bytes::Bytes;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -29,6 +32,7 @@ use crate::{
 
 /// How many pins on one thing a lender looks at for one with a receipt. Nearly always the first has it.
 const DOUBTED_AT_ONCE: usize = 16;
+const TWIN: &str = ".copy";
 /// What a receipt holds that a lender has put back. The fork may not know of it.
 const RESTORED: Bytes = Bytes::from_static(b"restored");
 
@@ -93,6 +97,12 @@ pub(crate) fn folder(lender: &str) -> String {
     format!("{}/pins/{lender}", bucket::spread(lender))
 }
 
+/// The keys that a pin is stored under.
+pub(crate) fn with_twin(key: String) -> Vec<String> {
+    let twin = (bucket::format::active() >= 13).then(|| format!("{key}{TWIN}"));
+    [key].into_iter().chain(twin).collect()
+}
+
 /// Splits a key into its folder and its last part.
 fn last_part(key: &str) -> Option<(&str, &str)> {
     Some(key.split_at(key.rfind('/')? + 1))
@@ -105,7 +115,7 @@ impl Pin {
 
     /// Reads a fork's prefix, and the name of the upload that follows it.
     fn parse<'a>(text: &'a str, lender: &str, what: What) -> Option<(&'a str, Self)> {
-        let (fork, upload) = last_part(text)?;
+        let (fork, upload) = last_part(text.strip_suffix(TWIN).unwrap_or(text))?;
         let [epoch, number, nonce] = manifest::parse_numbers(upload)?;
         Some((fork, Self { epoch, number, nonce, on: Pinned { lender: lender.into(), what } }))
     }
@@ -139,12 +149,21 @@ impl PageStore {
     pub async fn create_pin(&self, fork: &str, pin: &Pin, traced: impl Future) {
         let (bucket, receipt) = (self.bucket.for_task(Class::Read), pin.receipt(fork));
         futures::join!(bucket.put(&receipt, Bytes::new()), traced);
-        bucket.put(&pin.key(fork), Bytes::new()).await;
+        join_all(with_twin(pin.key(fork)).iter().map(|key| bucket.put(key, Bytes::new()))).await;
+    }
+
+    /// Gives a lone pin its twin, which the bucket has lost or format 12 did not store. With neither, a successor may have let go.
+    pub(crate) async fn mend_pin(&self, fork: &str, pin: &Pin) {
+        let (bucket, keys) = (self.background(), with_twin(pin.key(fork)));
+        let found = join_all(keys.iter().map(|key| bucket.get(key))).await;
+        if let ([None, Some(_)], [missing, _]) | ([Some(_), None], [_, missing]) = (&found[..], &keys[..]) {
+            bucket.put(missing, Bytes::new()).await;
+        }
     }
 
     /// For a fork that was never logged. Expiry would do the same, but only once the name has a history.
     pub async fn delete_pin(&self, fork: &str, pin: &Pin) {
-        if self.background().delete(vec![pin.key(fork)]).await.is_empty() {
+        if self.background().delete(with_twin(pin.key(fork))).await.is_empty() {
             self.background().delete(vec![pin.receipt(fork)]).await;
         }
     }
@@ -179,6 +198,7 @@ impl PageStore {
             }
             forks.push(fork.to_owned());
         }
+        forks.dedup();
         forks
     }
 

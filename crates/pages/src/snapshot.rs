@@ -261,8 +261,8 @@ impl Snapshot {
     /// Reads a page from the disk on this thread. That takes microseconds, where a miss costs a second run.
     fn read_at_once(&self, root: &Root, place: Place, number: PageNumber) -> Option<Page> {
         let Place::Frame(object, span) = place else { return None };
-        let nonce = root.objects[root.position(object)?].nonce;
-        frame::extract(nonce, self.shelf.store.read_at_once(nonce, &span.range())?, number)
+        let object = &root.objects[root.position(object)?];
+        frame::extract(object.nonce, self.shelf.store.read_at_once(object, &span.range())?, number)
     }
 
     fn cached_root(&self) -> Option<Arc<Root>> {
@@ -418,7 +418,7 @@ impl Snapshot {
         if let [(span, number)] = pages[..]
             && is_on_disk
             && matches!(urgency, Urgency::Demand | Urgency::Again)
-            && let Some(bytes) = self.shelf.store.read_soon(object.nonce, &span.range()).await
+            && let Some(bytes) = self.shelf.store.read_soon(&object, &span.range()).await
             && let Some(page) = frame::extract(object.nonce, bytes, number)
         {
             self.shelf.insert_page(Key(object.number, number), page.clone());

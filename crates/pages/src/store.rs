@@ -343,21 +343,21 @@ impl PageStore {
         Ok(decoded)
     }
 
-    /// Reads part of a frame from the disk, if that takes no waiting. The caller checks the bytes.
-    pub(crate) fn read_at_once(&self, nonce: u64, range: &Range<u64>) -> Option<Bytes> {
-        let bytes = self.disk.as_ref()?.read_at_once(nonce, range)?;
+    /// Reads part of a frame from the disk, if that takes no waiting.
+    pub(crate) fn read_at_once(&self, object: &manifest::Object, range: &Range<u64>) -> Option<Bytes> {
+        let bytes = self.disk.as_ref()?.read_at_once(object.nonce, object.bytes.into(), range)?;
         self.count(|totals| totals.disk_reads += 1);
         Some(bytes)
     }
 
     /// A read that would have had to wait has set the kernel fetching those bytes. To come back for them costs far less than a
-    /// thread does, which would also read their whole frame.
-    pub(crate) async fn read_soon(&self, nonce: u64, range: &Range<u64>) -> Option<Bytes> {
-        if let found @ Some(_) = self.read_at_once(nonce, range) {
+    /// thread does.
+    pub(crate) async fn read_soon(&self, object: &manifest::Object, range: &Range<u64>) -> Option<Bytes> {
+        if let found @ Some(_) = self.read_at_once(object, range) {
             return found;
         }
         self.host.sleep(PROMPT_DISK).await;
-        self.read_at_once(nonce, range)
+        self.read_at_once(object, range)
     }
 
     /// Reads the head of a manifest, which is `expected` to be no longer than this.

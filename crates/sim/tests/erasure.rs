@@ -350,6 +350,56 @@ fn a_pin_whose_receipt_was_lost_is_not_taken_for_a_late_one() {
     });
 }
 
+/// The second is lost only after the copy's expiry has had its turn.
+#[test]
+fn a_copy_keeps_its_pages_though_its_pins_are_lost_one_by_one() {
+    for losses in [&[0][..], &[1], &[1, 0]] {
+        with_a_copy(async |cluster| {
+            let pins = cluster.bucket.keys("/pins/");
+            for &lost in losses {
+                run(cluster, &["UPDATE branch.balance SET cents = cents + 1"]).await;
+                let_history_expire(cluster).await;
+                assert!(cluster.bucket.lose(&pins[lost]));
+            }
+            run(cluster, &["DROP DATABASE shop"]).await;
+            let_history_expire(cluster).await;
+            restart(cluster).await;
+            assert_eq!(ask(cluster, "SELECT count(payer) FROM branch.payments").await, "5001");
+            run(cluster, &["DROP DATABASE branch"]).await;
+            let_history_expire(cluster).await;
+            assert_eq!([cluster.bucket.keys("/pins/"), cluster.bucket.keys("/pages/")].concat(), [""; 0]);
+        });
+    }
+}
+
+/// A repeat of the pin's PUT lands after the manifest that it names has expired, so it spares nothing.
+#[test]
+fn a_pin_that_has_outlived_its_manifest_is_deleted() {
+    with_a_copy(async |cluster| {
+        let pins = cluster.bucket.keys("/pins/");
+        run(cluster, &["DROP DATABASE branch", DELETION]).await;
+        let_history_expire(cluster).await;
+        pins.iter().for_each(|pin| cluster.bucket.plant(pin));
+        run(cluster, &["DROP DATABASE shop"]).await;
+        let_history_expire(cluster).await;
+        assert_eq!(cluster.bucket.keys("/pins/"), [""; 0]);
+    });
+}
+
+#[test]
+fn a_pin_whose_manifest_was_lost_is_not_taken_for_a_late_one() {
+    with_a_copy(async |cluster| {
+        let pinned = cluster.bucket.keys("/shop/image/").remove(0);
+        run(cluster, &[DELETION]).await;
+        let_history_expire(cluster).await;
+        assert!(cluster.bucket.lose(&pinned));
+        run(cluster, &["DROP DATABASE shop"]).await;
+        let_history_expire(cluster).await;
+        restart(cluster).await;
+        assert_eq!(ask(cluster, "SELECT count(payer) FROM branch.payments").await, "5001");
+    });
+}
+
 /// It lands once, and again much later, when it may stay for longer too. Its owner lives on, or dies before or after, and nobody asks for the name.
 #[test]
 fn a_late_upload_does_not_outlive_its_database() {

@@ -117,7 +117,12 @@ fn a_backup_opens_only_the_databases_that_have_changed() {
         // The backup itself reads each manifest. The node must read none of these.
         let unopened = names.iter().map(|name| Point::before(Verb::Get, format!("/{name}/image/")).by(0));
         let stalls = Vec::from_iter(unopened.map(|point| cluster.traps.stall(point)));
+        let before = requests(cluster, Verb::Get, "/image/");
         assert!(matches!(back_up(cluster, &target, 300 * SECOND).await, Ok(true)));
+        assert!(
+            requests(cluster, Verb::Get, "/image/") - before < 5 + 21,
+            "one more for each unchanged database"
+        );
         assert!(stalls.iter().all(|stall| stall.sprung().now_or_never().is_none()));
         drop(stalls);
         let queries = [BALANCE.into(), format!("TABLE {}.t", names[0])];

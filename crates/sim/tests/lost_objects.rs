@@ -1305,8 +1305,8 @@ fn a_dropped_databases_lost_manifest_is_named_and_restoring_it_brings_back_its_p
         cluster.sleep(60 * SECOND).await;
         withdraw(cluster).await;
         let past = format!("SET bucketbound.as_of = '{}'; {BALANCE}", ask(cluster, "SELECT now()").await);
-        drop_and_make_again(cluster).await;
         let (whole, newest) = (cluster.bucket.content(), cluster.bucket.keys("/shop/image/").remove(0));
+        drop_and_make_again(cluster).await;
         restart_without(cluster, &newest).await;
         assert!(ask(cluster, &past).await.contains(&newest));
         cluster.sleep(120 * SECOND).await;
@@ -1540,8 +1540,7 @@ fn a_closed_database_is_dropped_for_good_beside_a_damaged_neighbour() {
 
 /// Its owner had read the manifest before it was lost, so the new database's entries follow that snapshot.
 #[test]
-#[should_panic(expected = "it needs its predecessor")]
-fn known_bug_a_new_database_needs_the_old_ones_manifest_until_its_first_snapshot() {
+fn a_new_database_does_not_need_the_manifest_that_its_open_namesake_had_lost() {
     on_one_node(20 * SECOND, async |cluster| {
         cluster.sleep(60 * SECOND).await;
         cluster.bucket.lose(&cluster.bucket.keys("/shop/image/")[0]);
@@ -1578,8 +1577,7 @@ fn what_a_killed_backup_has_left_goes_when_the_next_commits() {
 }
 
 #[test]
-#[should_panic(expected = "the card stays")]
-fn known_bug_a_living_nodes_segment_keeps_erased_rows_beside_a_database_with_no_snapshot() {
+fn a_living_nodes_segment_keeps_no_erased_rows_beside_a_database_with_no_snapshot() {
     const CARD: &str = "q7Zr4Kx9Wm2Tb8Vd5Hn3";
     on_one_node(20 * SECOND, async |cluster| {
         cluster.sleep(60 * SECOND).await;
@@ -1591,9 +1589,29 @@ fn known_bug_a_living_nodes_segment_keeps_erased_rows_beside_a_database_with_no_
         cluster.sleep(900 * SECOND).await;
         let holds_it = |body: &Bytes| body.windows(CARD.len()).any(|it| it == CARD.as_bytes());
         assert!(!cluster.bucket.content().values().any(holds_it), "the card stays");
+        restart(cluster).await;
+        assert_eq!(ask(cluster, BALANCE).await, "70");
     });
 }
 
+#[test]
+fn a_backup_that_nodes_overtake_deletes_its_staged_manifests() {
+    without_snapshots(async |cluster| {
+        let target = a_target_with_one_backup(cluster).await;
+        withdraw(cluster).await;
+        let late = cluster.traps.stall(Point::before(Verb::Put, "/backup/"));
+        let overtake = async {
+            late.sprung().await;
+            restore(cluster, &target, &[BALANCE.into()]).await.unwrap();
+            drop(late);
+        };
+        assert!(matches!(futures::join!(back_up(cluster, &target, 300 * SECOND), overtake).0, Ok(false)));
+        assert!(target.keys("/backup/").iter().all(|key| key.starts_with("cluster/")));
+        assert_eq!(restore(cluster, &target, &[BALANCE.into()]).await.unwrap(), ["100"]);
+    });
+}
+
+/// It is killed before it finds out.
 #[test]
 #[should_panic(expected = "a staged manifest stays")]
 fn known_bug_a_backup_that_nodes_overtake_leaves_its_staged_manifests() {
@@ -1614,8 +1632,7 @@ fn known_bug_a_backup_that_nodes_overtake_leaves_its_staged_manifests() {
 }
 
 #[test]
-#[should_panic(expected = "the record stays damaged")]
-fn known_bug_no_backup_mends_an_earlier_record() {
+fn a_backup_mends_an_earlier_record() {
     without_snapshots(async |cluster| {
         let target = a_target_with_one_backup(cluster).await;
         let record = target.keys("cluster/backup/").pop().unwrap();

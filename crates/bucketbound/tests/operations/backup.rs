@@ -252,3 +252,36 @@ async fn a_backup_goes_to_another_server_with_keys_of_its_own() -> Result<()> {
     assert_eq!(ask(&mut connect(&far, 0).await?, "SELECT cents FROM t").await, "1999");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_mends_its_targets_key_and_earlier_records() -> Result<()> {
+    let (dir, restored_dir) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let source = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let target = target_of(&source, restored_dir.path()).await?;
+    insist(&mut connect(&source, 0).await?, "CREATE DATABASE shop").await?;
+    back_up(&source).await?;
+    let bucket = Bucket::new(Host::real(), Arc::new(target.store()?));
+    for folder in ["cluster/key", "cluster/backup/", "cluster/backup-copy/"] {
+        let oldest = bucket.list("cluster/", None).await.into_iter().rfind(|it| it.key.starts_with(folder));
+        let key = oldest.unwrap().key;
+        bucket.put(&key, "damaged".into()).await;
+        assert!(!command(&target, &["verify"]).await?.status.success(), "{key}");
+        back_up(&source).await?;
+        printed(&target, &["verify"]).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "before its key was changed")]
+async fn known_bug_a_new_cluster_key_ends_backups_to_the_old_target() {
+    let dir = tempfile::tempdir().unwrap();
+    let source = Cluster::start(without_latency(dir.path(), 1)).await.unwrap();
+    back_up(&source).await.unwrap();
+    source.node(0).kill().await;
+    let bucket = Bucket::new(Host::real(), Arc::new(source.store().unwrap()));
+    bucket.delete(vec!["cluster/key".into()]).await;
+    source.node(0).restart(Cache::Empty).await.unwrap();
+    let output = command(&source, &["backup", "--to", TARGET]).await.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}

@@ -79,7 +79,7 @@ async fn a_large_copy_is_listed_without_its_only_manifest() -> Result<()> {
     let cluster = shop(dir.path(), "1s").await?;
     create_large(&mut connect(&cluster, 0).await?, "large").await?;
     run(&cluster, "CREATE DATABASE restored TEMPLATE large").await?;
-    assert_eq!(stored_keys(&cluster, "/pins/").await?.len(), 1);
+    assert_eq!(stored_keys(&cluster, "/pins/").await?.len(), 2);
     let listed = "SELECT count(*) FROM pg_database WHERE datname = 'restored'";
     does_without(&cluster, await_manifest(&cluster, "restored", 0).await?, listed, "1").await?;
     assert_eq!(run(&cluster, "SELECT count(*) FROM restored.notes").await?, "XX001");

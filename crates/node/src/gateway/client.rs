@@ -11,6 +11,7 @@ use std::{
 };
 
 use front::{Backend, Cancel, Ending, Inquiry, Outcome, Report, Routed, Transaction};
+use futures::future::join_all;
 use host::Stage;
 use pages::Image;
 use parking_lot::Mutex;
@@ -253,6 +254,12 @@ impl Client {
             plan = promoted;
         };
         Kind::of(&plan).inspect(|&kind| metrics.time(kind, &result, spent + (host.now() - began)));
+        let dropped = plan.dropped();
+        if result.is_ok() && !dropped.is_empty() && bucket::format::active() >= 13 {
+            let secured = dropped.into_iter().map(|shard| self.ask(shard, Task::SecureDrop, false, cancel));
+            // The drop has committed, so no failure here may say otherwise.
+            Box::pin(host.timeout(ANSWER_DEADLINE, join_all(Vec::from_iter(secured)))).await;
+        }
         result
     }
 

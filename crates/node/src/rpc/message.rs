@@ -139,6 +139,8 @@ pub enum Task {
     Reserve(Arc<Part>, Box<Shortage>),
     /// Open the shard, or else a stand-in that can only be dropped.
     OpenToDrop,
+    /// Reply once a successor needs no snapshot of a database that has been dropped. From format 13.
+    SecureDrop,
 }
 
 impl Task {
@@ -183,7 +185,7 @@ impl Task {
             Self::Step { .. } | Self::Reserve(..) | Self::Copy(_) => false,
             // The transaction may have moved on by the time that the first arrives.
             Self::Repin { .. } => false,
-            Self::Changes(_) => true,
+            Self::Changes(_) | Self::SecureDrop => true,
             Self::Window(..) => true,
             Self::Run(part, ..) => !part.may_write(),
             Self::Coordinate(plan) => {
@@ -207,7 +209,7 @@ impl Task {
             Self::Reserve(_, shortage) => shortage.sets(),
             Self::Coordinate(plan) => plan.may_commit(),
             Self::Copy(_) => true,
-            Self::Changes(_) => false,
+            Self::Changes(_) | Self::SecureDrop => false,
             Self::Step { .. } | Self::Window(..) | Self::Repin { .. } => false,
             Self::Open | Self::OpenToDrop | Self::Frontier | Self::Pin { .. } | Self::Snapshot { .. } => {
                 false

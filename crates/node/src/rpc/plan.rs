@@ -208,6 +208,15 @@ impl Plan {
             .then_some((&part.shard, Self { parts, order, goal: Goal::Rollback }))
     }
 
+    /// The databases that it drops if it commits.
+    pub fn dropped(&self) -> Vec<&ShardId> {
+        let drops = |part: &&Arc<Part>| {
+            let mut statements = part.earlier.iter().map(|step| &step.statement).chain(&part.statements);
+            self.goal == Goal::Commit && statements.any(|it| sql::drops_database(it, &part.shard.0))
+        };
+        self.parts.iter().filter(drops).map(|part| &part.shard).collect()
+    }
+
     pub fn may_commit(&self) -> bool {
         self.goal == Goal::Commit && self.parts.iter().any(|part| part.may_write()) || self.sets_sequence()
     }

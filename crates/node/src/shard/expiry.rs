@@ -252,6 +252,7 @@ impl Expirer {
             }
             return Ok(!has_uploads);
         };
+        expiry.mend_pin().await;
         let is_inherited = expiry.is_inherited();
         let base = expiry.base(horizon.0).await?;
         base.lasts_until.inspect(|&stamp| shard.state.lock().expires.expect_at(Timestamp(stamp)));

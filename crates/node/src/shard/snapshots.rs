@@ -17,7 +17,7 @@ use bucket::envelope;
 use host::{Host, Instant, TICK};
 use pages::{Archive, Head};
 use parking_lot::Mutex;
-use protocol::{Durability, Holding, Log, ShardId, Summary, Timestamp};
+use protocol::{Durability, Holding, Log, ShardId, Summary, Timestamp, keys};
 use tokio::sync::{Notify, Semaphore, oneshot};
 
 use super::{
@@ -48,6 +48,8 @@ const PROMPT_BYTES: f64 = 8e6;
 const STUCK: Duration = Duration::from_secs(15);
 /// When to look again at a snapshot that failed.
 const LOOK_AGAIN: Duration = Duration::from_secs(10);
+/// How long a drop waits for its snapshot, if the one before is sound.
+const DROP_PATIENCE: Duration = Duration::from_secs(2);
 /// How long to wait for memory that a commit or a snapshot is about to free.
 const SETTLING: Duration = Duration::from_millis(20);
 
@@ -265,6 +267,32 @@ impl Snapshotter {
             return Err(Cause::Overloaded.into());
         }
         Ok(Reply::Published(self.snapshot(shard).await?.into()))
+    }
+
+    /// A successor opens the last snapshot even if its database has been dropped since, so damage to that would stop the next
+    /// database of the name. This returns once a snapshot from after the drop has taken its place.
+    pub async fn secure_drop(self: &Arc<Self>, shard: &Arc<Shard>) -> Result<(), Refusal> {
+        let mut replaced = pin!(async {
+            if shard.state.lock().dropped_by.is_none() || shard.archive.lock().await.head().is_none() {
+                return Ok(());
+            }
+            if shard.state.lock().awaits_snapshot_of_drop() {
+                self.snapshot(shard).await?;
+            }
+            self.filer.compactor.name_at_once(&shard.id).await;
+            Ok(())
+        });
+        if let Some(replaced) = self.host.timeout(DROP_PATIENCE, &mut replaced).await {
+            return replaced;
+        }
+        let record = shard.group.state.lock().directory.records.get(&shard.id).cloned();
+        if let Some(head) = record.and_then(|it| Snapshotted::head(&shard.id, &it))
+            && shard.state.lock().awaits_snapshot_of_drop()
+            && self.shared.pages.check_manifest(&keys::shard(&shard.id), head).await.is_ok()
+        {
+            return Ok(());
+        }
+        self.host.timeout(LOOK_AGAIN, replaced).await.ok_or(Cause::BucketSlow)?
     }
 
     /// Publishes the settled version, unless our newest snapshot holds it.

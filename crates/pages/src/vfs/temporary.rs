@@ -14,7 +14,7 @@ const BLOCK_BYTES: usize = crate::PAGE_SIZE;
 pub struct Temporary {
     file: File,
     /// Of each block, with zeros beyond the length. `None` for one that was never written.
-    checksums: Vec<Option<u32>>,
+    checksums: Vec<Option<u64>>,
     length: u64,
 }
 
@@ -48,7 +48,7 @@ impl Temporary {
         let mut bytes = [0; BLOCK_BYTES];
         if let Some(&Some(checksum)) = self.checksums.get(block) {
             self.file.read_exact_at(&mut bytes, (block * BLOCK_BYTES) as u64).map_err(fail)?;
-            if xxh3_64(&bytes) as u32 != checksum {
+            if xxh3_64(&bytes) != checksum {
                 return Err(fail(io::Error::other("it gave back other bytes than were written")));
             }
         }
@@ -75,7 +75,7 @@ impl Temporary {
             let mut whole = if inside.len() < BLOCK_BYTES { self.block(block)? } else { [0; BLOCK_BYTES] };
             whole[inside].copy_from_slice(&bytes[part]);
             self.file.write_all_at(&whole, (block * BLOCK_BYTES) as u64).map_err(fail)?;
-            self.checksums[block] = Some(xxh3_64(&whole) as u32);
+            self.checksums[block] = Some(xxh3_64(&whole));
         }
         Ok(())
     }

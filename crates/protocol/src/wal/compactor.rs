@@ -9,7 +9,7 @@
 use std::{iter::repeat, sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class, Created, envelope};
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use host::{Host, Instant, Set};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -38,6 +38,11 @@ const TOP_LEVEL: u8 = 2;
 const MANY_LINES: usize = 256;
 /// A sweep takes five LISTs, and an erasure may take two hours.
 const SWEEP_EVERY: Duration = Duration::from_secs(3600);
+
+/// A segment that so few shards have kept for so long is written again for them alone. They may be unable to have a snapshot,
+/// and the others' erased rows must not wait for that.
+const FEW_SHARDS: usize = 256;
+const TRIM_AFTER: Duration = Duration::from_secs(600);
 
 /// A segment is late if its upload takes longer than this, and a second more for each [`SLOWEST_UPLOAD`] bytes.
 const LATE: Duration = Duration::from_millis(500);
@@ -73,6 +78,16 @@ struct Segment {
     /// The segment's content. It stays in memory until the last merge, so that merging reads nothing from
     /// the bucket.
     frames: Frames,
+    /// How many shards have entries in the stored object.
+    shards: usize,
+    trim_at: Option<Instant>,
+}
+
+impl Segment {
+    fn plan_trim(&mut self, now: Instant) -> Option<Instant> {
+        let is_kept_for_few = self.needed_for.len() < self.shards && self.needed_for.len() <= FEW_SHARDS;
+        is_kept_for_few.then(|| *self.trim_at.get_or_insert(now + TRIM_AFTER))
+    }
 }
 
 pub struct Compactor {
@@ -84,6 +99,7 @@ pub struct Compactor {
     /// How many of those snapshots a stored point leads to.
     named: Mutex<u64>,
     named_more: Notify,
+    hurried: Notify,
 }
 
 impl Compactor {
@@ -96,6 +112,7 @@ impl Compactor {
             snapshotted: Mutex::default(),
             named: Mutex::new(0),
             named_more: Notify::new(),
+            hurried: Notify::new(),
             holdings_changed: Notify::new(),
         });
         host.duty(compactor.clone().run(tuning.compact_every, tuning.compact_bytes));
@@ -130,12 +147,21 @@ impl Compactor {
         }
     }
 
+    /// The same for a client that is waiting, so the next point is not put off.
+    pub async fn name_at_once(&self, shard: &ShardId) {
+        if self.has_named(shard).now_or_never().is_none() {
+            self.hurried.notify_one();
+            self.has_named(shard).await;
+        }
+    }
+
     async fn run(self: Arc<Self>, every: Duration, bytes: usize) {
         let (writer, mut avoided, mut rolls) = (self.log.writer(), Avoided::default(), Rolls::default());
         let (mut point, mut segments) = (TruncationPoint::default(), Vec::<Segment>::new());
         // With where the log began at each of the last two sweeps.
         let (mut sweep_at, mut swept) = (self.host.now() + SWEEP_EVERY, [Position(0); 2]);
         loop {
+            let trim_at = segments.iter_mut().filter_map(|it| it.plan_trim(self.host.now())).min();
             tokio::select! {
                 biased;
                 () = self.host.sleep_until(sweep_at) => {
@@ -145,10 +171,19 @@ impl Compactor {
                 }
                 () = self.log.grown() => {}
                 () = self.holdings_changed.notified() => {}
+                () = self.host.sleep_until(trim_at.unwrap_or(sweep_at)), if trim_at.is_some() => {}
                 () = async {}, if rolls.is_due() => {}
             }
             // Without the jitter, nodes that start together would make their large merges at the same time.
-            self.host.timeout(every / 2 + self.host.jitter(every / 2), self.log.grown_to(bytes)).await;
+            tokio::select! {
+                biased;
+                _ = self.host.timeout(every / 2 + self.host.jitter(every / 2), self.log.grown_to(bytes)) => {}
+                () = self.hurried.notified() => {}
+            }
+            let now = self.host.now();
+            if let Some(segment) = segments.iter_mut().find(|it| it.trim_at.is_some_and(|at| at <= now)) {
+                self.trim(segment, avoided.id(self.host.random(), now)).await;
+            }
             let (batches, aborted) = self.log.take_decided();
             let position = batches.last().map_or(point.position, |last| last.position.next());
             assert_eq!(position.0, point.position.0 + batches.len() as u64, "truncation would skip a batch");
@@ -223,6 +258,18 @@ impl Compactor {
             signpost::advance(&self.bucket, &keys::truncation_points(writer), point.number, next.number)
                 .await;
             point = next;
+        }
+    }
+
+    /// Stores what is still needed of a segment under a new `id`. One that cannot be read stays, and is tried again later.
+    async fn trim(&self, segment: &mut Segment, id: u64) {
+        let writer = self.log.writer();
+        segment.trim_at = None;
+        let shards = Set::from_iter(segment.needed_for.iter().map(|(shard, _)| shard.clone()));
+        if let Some(frames) = segment::read_frames(&self.bucket, writer, segment.name, &shards).await {
+            let (name, _, body) = segment::encode(id, &frames);
+            self.bucket.put(&keys::segment(writer, name.id), body).await;
+            (segment.name, segment.shards) = (name, frames.len());
         }
     }
 
@@ -301,7 +348,8 @@ fn compact(
     if level == TOP_LEVEL {
         frames.clear();
     }
+    let shards = index.len();
     let needed_for = index.into_iter().map(|(shard, chunk)| (shard, chunk.last)).collect();
-    segments.push(Segment { name, level, needed_for, frames });
+    segments.push(Segment { name, level, needed_for, frames, shards, trim_at: None });
     (segments, Some(body))
 }

@@ -138,6 +138,21 @@ pub(crate) async fn read_chunk(
     found.map(|pieces| decode_chunk(&key, chunk, pieces.concat().into())).transpose()
 }
 
+/// Reads these shards' entries back. Returns `None` if any is lost or damaged.
+pub(crate) async fn read_frames(
+    bucket: &Bucket,
+    writer: IncarnationId,
+    name: SegmentName,
+    shards: &host::Set<ShardId>,
+) -> Option<Frames> {
+    let mut index = read_index(bucket, writer, name).await.ok()??;
+    index.retain(|(shard, _)| shards.contains(shard));
+    let read = |(shard, chunk): (ShardId, Chunk)| async move {
+        Some((shard, vec![Frame::of(&read_chunk(bucket, writer, &chunk).await.ok()??)]))
+    };
+    join_all(Vec::from_iter(index.into_iter().map(read))).await.into_iter().collect()
+}
+
 /// Zeroes all of a damaged segment but its index and the `needed` chunks. Its earlier version still mends it.
 pub(crate) async fn blank_all_but(
     bucket: &Bucket,

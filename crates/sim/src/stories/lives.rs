@@ -127,10 +127,7 @@ async fn damage_and_drop(cluster: &Cluster, lives: &mut Lineages<'_>, name: &'st
     // Its packs go first, since they are its neighbours' too.
     cluster.sleep(cluster.dice.up_to(8 * cluster.setup.node.snapshot_after)).await;
     cluster.bucket.keys(&format!("/db/{name}/image/")).iter().for_each(|key| _ = cluster.bucket.lose(key));
-    lives.drop_database(name).await?;
-    // Its name may still need a lost manifest until the drop has a snapshot.
-    cluster.sleep(secs(45)).await;
-    Ok(())
+    lives.drop_database(name).await
 }
 
 /// Now and then, one step in the life of a snapshot, a pack or a pin comes late.

@@ -206,6 +206,8 @@ pub async fn one_of_two_nodes_cannot_dial_the_other(cluster: &Cluster) -> Step {
     cluster.set_isolated(callee, true);
     cluster.sleep(secs(3)).await;
     cluster.set_isolated(callee, false);
+    // An idle one may have outlived that, and nobody would then need to dial.
+    cluster.wires.reset(0, 1);
     let ends = cluster.world.now() + secs(12);
     // Later the watchdog would part the pair too, as if their link were slow.
     let has_given_way = async || incarnations() != before || cluster.log_in(1 - callee).await.is_err();

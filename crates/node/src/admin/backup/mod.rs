@@ -97,9 +97,20 @@ pub struct BackupReport {
 impl Backup {
     /// The target has been [reserved](Target::reserve). `progress` hears how many names are done, and of how many.
     pub async fn run(&self, progress: impl Fn(u64, u64)) -> Result<BackupReport, BackupError> {
+        let report = self.copy_and_commit(progress).await;
+        if matches!(report, Err(BackupError::Overtaken)) {
+            self.target.unstage_if_served().await;
+        }
+        report
+    }
+
+    async fn copy_and_commit(&self, progress: impl Fn(u64, u64)) -> Result<BackupReport, BackupError> {
         let last = self.target.newest().await?.ok_or(BackupError::NotABackup)?;
         if last.is_served {
             return Err(BackupError::Served);
+        }
+        if matches!(self.scrutiny, Scrutiny::EveryByte) {
+            self.target.mend_records(&last).await;
         }
         let last = self.examine(last).await?;
         let mut attempts = 1..;

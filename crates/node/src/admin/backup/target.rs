@@ -37,6 +37,8 @@ const COPIES: &str = "cluster/backup-copy/";
 const INSTALLED: &str = "-installed";
 /// Each takes a few small requests, and a node may be waiting to start.
 const INSTALLS_AT_ONCE: usize = 256;
+/// Each lists every database.
+const RECORDS_AT_ONCE: usize = 8;
 /// A guess. A longer manifest takes a second request to open.
 const MANIFEST_BYTES: u32 = 64 << 10;
 
@@ -233,12 +235,7 @@ impl Target {
             };
             installed_as(key).is_some() || keys::uploader_of(key).is_some_and(is_of_later_epoch)
         };
-        let list = async |hash: u8| {
-            let listed = self.bucket.list(&format!("{hash:02x}"), None).await.into_iter().map(|it| it.key);
-            Vec::from_iter(listed.filter(|key| is_uncommitted(key) || keys::shows_service(key)))
-        };
-        let listings = Vec::from_iter((0..=u8::MAX).map(list));
-        let left = stream::iter(listings).buffer_unordered(INSTALLS_AT_ONCE).concat().await;
+        let left = self.list_all("", |key| is_uncommitted(key) || keys::shows_service(key)).await;
         // The bucket may have lost the next record, years after nodes began to upload.
         if left.iter().any(|key| keys::shows_service(key)) {
             return;
@@ -251,6 +248,39 @@ impl Target {
         {
             self.bucket.delete(left).await;
         }
+    }
+
+    /// The `wanted` keys that have `folder` after their hash.
+    async fn list_all(&self, folder: &str, wanted: impl Fn(&String) -> bool) -> Vec<String> {
+        let list = async |hash: u8| {
+            let listed = self.bucket.list(&format!("{hash:02x}{folder}"), None).await;
+            Vec::from_iter(listed.into_iter().map(|it| it.key).filter(&wanted))
+        };
+        let listings = Vec::from_iter((0..=u8::MAX).map(list));
+        stream::iter(listings).buffer_unordered(INSTALLS_AT_ONCE).concat().await
+    }
+
+    /// For a run that has been overtaken. Nodes look for staged manifests only once, and none is needed after that.
+    pub(super) async fn unstage_if_served(&self) {
+        if self.read_newest().await.is_ok_and(|it| it.is_some_and(|(newest, _)| newest.is_served)) {
+            self.bucket.delete(self.list_all("/backup/", |key| installed_as(key).is_some()).await).await;
+        }
+    }
+
+    /// Puts each lost or damaged record up to the `last` back from its twin. To delete one would free its number for a sleeping run.
+    pub(super) async fn mend_records(&self, last: &Record) {
+        let mend = |number| async move {
+            let read = async |key: String| {
+                let body = self.bucket.get_sized(&key, MANIFEST_BYTES.into()).await;
+                body.filter(|body| Record::decode(&key, body).is_ok()).ok_or(key)
+            };
+            if let (Ok(sound), Err(key)) | (Err(key), Ok(sound)) =
+                futures::join!(read(Record::key(number)), read(Record::copy_key(number)))
+            {
+                self.bucket.put(&key, sound).await;
+            }
+        };
+        stream::iter(0..=last.number).for_each_concurrent(RECORDS_AT_ONCE, mend).await;
     }
 
     /// Checks all that an installed copy needs, and returns whether it holds a database.
