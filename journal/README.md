@@ -315,6 +315,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [One damaged database stopped every writer on its node, and could not be dropped](bug-a-damaged-database-stops-the-others.md) | fixed |
 | storage | [A fault made a copy time out](bug-a-fault-made-a-copy-time-out.md) | fixed |
 | storage | [One lost object silently undid commits, though another showed the loss](bug-a-lost-object-gives-old-rows.md) | fixed |
+| storage | [One lost pin let a template delete its copy's pages](bug-a-lost-pin-deleted-a-copys-pages.md) | fixed |
 | storage | [A pin outlived its manifest, and a drop lost its stand-in](bug-a-pin-and-a-drop-met-bad-timing.md) | fixed |
 | storage | [Cold transactions together held any amount of pages](bug-cold-transactions-hold-too-much.md) | fixed |
 | storage | [After DROP and CREATE of one name, `verify` condemned a sound bucket](bug-dropped-pages-counted-as-live.md) | fixed |
@@ -322,6 +323,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [Transactions that had ended kept their memory for ten minutes](bug-pins-outlive-transactions.md) | fixed |
 | storage | [Snapshots held every turn to compress, for good](bug-snapshots-held-every-turn-to-compress.md) | fixed |
 | storage | [Two stuck snapshots stopped every other snapshot on their node](bug-stuck-snapshots-stop-the-others.md) | fixed |
+| storage | [The disk cache trusted a checksum of 32 bits](bug-the-disk-cache-trusted-32-bits.md) | fixed |
 | storage | [One wrong bit in an object's format went unnoticed](bug-the-format-was-outside-the-checksum.md) | fixed |
 | history | [A backup that had lost an object was served wrongly, or spoiled by the next](bug-a-backup-missed-its-own-losses.md) | fixed |
 | history | [A backup replaced its last good copy of a damaged database with an empty stand-in](bug-a-backup-took-a-stand-in-for-a-database.md) | fixed |

@@ -12,6 +12,9 @@ An object that cannot be read stays if one of them needs it. A reader whose inde
 An independent test of that fix, run by a model, flipped one bit in one database's frame. The whole segment then stayed, with its neighbours' rows. It is now stored again with zeros in all but its index and the unreadable chunks,
 once two reads agree. Its earlier version still mends it: `a_damaged_frame_keeps_no_rows_of_its_neighbours_in_its_segment`. If the index is what is damaged, nothing says which bytes are whose, and all stay.
 
+**A running node's log** kept a segment whole in the same way. Once at most 256 databases have kept one for ten minutes, the compactor reads their entries back and stores them as a new segment.
+Snapshots come sooner than that, so a healthy node pays nothing: `a_living_nodes_segment_keeps_no_erased_rows_beside_a_database_with_no_snapshot`.
+
 **Two more ways in which erased rows stayed.**
 
 - An expiry counted as finished though the bucket had refused some DELETEs. They were tried again only from memory, so a restart put them off until the next look, up to a day later. It now counts as unfinished.

@@ -25,7 +25,11 @@ unasked and for good, with no key named, and the fleet's feed gave half a paymen
 
 A second attempt had the owner read the old manifest again before it acknowledged the drop, and publish a snapshot if that failed. It cured the open bug's test, but not a loss after the drop.
 Without its wait for the next snapshot, `storm_of_lives` still gave XX001 in 6 seeds of 200. With the wait, seed 1378 left a dropped template's pages in the bucket. We did not find whether the attempt caused that or only met it, and took it out.
-The commits are "Acknowledge a drop only once its name can do without a lost manifest" and "Take out the check of a manifest at each drop", in whose parent that seed is to be traced. [The bug is open](bug-what-damage-and-size-still-keep.md).
+The commits are "Acknowledge a drop only once its name can do without a lost manifest" and "Take out the check of a manifest at each drop".
+
+**The third attempt stays.** From format 13, the client's node asks the owner for a snapshot once a drop has committed, and answers when a truncation point names it. That is off the commit's path, so it holds no lock and delays no vote,
+and it covers transactions across databases. A database that never had a snapshot needs none. If the snapshot takes over 2 s and the old manifest is sound, the drop is answered without it.
+A drop, and so a restore, takes about five more round trips. The test is `a_name_needs_no_manifest_of_a_database_that_was_dropped`, with the mistake `drop-needs-its-manifest`, and `storm_of_lives` no longer waits after a drop.
 
 **Cost.** The group pauses for a handover, about a quarter of a second, at the first such drop in an epoch.
 

@@ -2,7 +2,7 @@
 
 Kind: bug. Area: operations. Status: open.
 
-They were found by independent tests of the tools and connectors, run by models. No fix has been tried, and none has a test yet.
+They were found by independent tests of the tools and connectors, run by models. No fix has been tried: a new key is also all that tells a copied bucket from its original. The test is `known_bug_a_new_cluster_key_ends_backups_to_the_old_target`.
 
 | How it shows | Cause | What is left to try |
 |---|---|---|
