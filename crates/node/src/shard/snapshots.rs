@@ -273,11 +273,9 @@ impl Snapshotter {
     /// database of the name. This returns once a snapshot from after the drop has taken its place.
     pub async fn secure_drop(self: &Arc<Self>, shard: &Arc<Shard>) -> Result<(), Refusal> {
         let mut replaced = pin!(async {
-            if shard.state.lock().dropped_by.is_none() || shard.archive.lock().await.head().is_none() {
-                return Ok(());
-            }
-            if shard.state.lock().awaits_snapshot_of_drop() {
-                self.snapshot(shard).await?;
+            if shard.state.lock().awaits_snapshot_of_drop() && shard.archive.lock().await.head().is_some() {
+                // The client's node may have heard of the commit before we have.
+                self.snapshot_on_request(shard, true).await?;
             }
             self.filer.compactor.name_at_once(&shard.id).await;
             Ok(())
