@@ -76,8 +76,14 @@ fn a_list_opens_only_the_databases_that_a_sealed_log_has_changed() {
         let names = create_neighbours(cluster, 10).await;
         cluster.sleep(40 * SECOND).await;
         let then = ask(cluster, "SELECT now()").await;
-        assert_eq!(ask(cluster, &format!("DROP DATABASE {}", names[0])).await, "");
+        // Its node dies before the drop has a snapshot.
+        let (sql, snapshot) = (
+            format!("DROP DATABASE {}", names[0]),
+            cluster.traps.freeze(Point::before(Verb::Create, "/image/")),
+        );
+        futures::future::select(Box::pin(ask(cluster, &sql)), Box::pin(snapshot.sprung())).await;
         restart(cluster).await;
+        drop(snapshot);
         assert_eq!(listed(cluster).await, "12");
         let past = format!("SET bucketbound.as_of = '{then}'; SELECT count(*) FROM pg_database");
         assert_eq!(ask(cluster, &past).await, "13");

@@ -42,10 +42,10 @@ fn a_name_needs_no_manifest_of_a_database_that_was_dropped() {
     }
 }
 
-/// The owner begins to leave at each step of the drop, which a slow link draws out. A stand-in does not go with its group.
+/// The owner leaves as soon as it has opened a stand-in, while a slow link holds up the drop. A stand-in does not go with its group.
 #[test]
 fn the_drop_of_a_damaged_database_outlasts_a_handover() {
-    for step in 0..24 {
+    for step in 0..8 {
         on_the_first_of(2, SECOND, async |cluster| {
             cluster.sleep(10 * SECOND).await;
             cluster.kill(0);
@@ -56,8 +56,11 @@ fn the_drop_of_a_damaged_database_outlasts_a_handover() {
             let (leaver, mut client) = (step % 2, cluster.log_in(1 - step % 2).await.unwrap());
             cluster.wires.set_link_lag(0, 1, SECOND / 10);
             let leave = async {
-                cluster.sleep(SECOND / 20 * step as u32).await;
-                cluster.shut_down(leaver).await;
+                while cluster.owner_of("shop").is_none() {
+                    cluster.sleep(SECOND / 200).await;
+                }
+                cluster.sleep(SECOND / 20 * (step as u32 / 4)).await;
+                if step % 4 < 2 { cluster.shut_down(leaver).await } else { cluster.denounce(leaver) }
             };
             let failure = join!(client.query("DROP DATABASE shop"), leave).0.err();
             assert_ne!(failure.as_ref().and_then(|it| it.code()), Some("XX001"), "at step {step}");

@@ -1212,9 +1212,13 @@ async fn cancel_a_copy_between_two_manifests(cluster: &Cluster) -> Trap {
     let load = "CREATE TABLE shop.notes AS SELECT repeat('x', 900) FROM generate_series(1, 1500)";
     assert_eq!(ask(cluster, load).await, "");
     cluster.sleep(700 * SECOND).await;
+    // Its node dies before the drop has its own snapshot.
+    let snapshot = cluster.traps.freeze(Point::before(Verb::Create, "/shop/image/"));
+    select(pin!(ask(cluster, "DROP DATABASE shop")), pin!(snapshot.sprung())).await;
+    crash(cluster, vec![snapshot]).await;
+    restart(cluster).await;
     for sql in [
         "ALTER SYSTEM SET bucketbound.retention = '2s'",
-        "DROP DATABASE shop",
         "CREATE DATABASE shop; CREATE TABLE shop.balance AS SELECT 55 AS cents",
         load,
     ] {
