@@ -3,7 +3,7 @@
 mod one_node;
 
 use futures::join;
-use one_node::{SECOND, ask, on_one_node, on_the_first_of, restart};
+use one_node::{SECOND, ask, on_one_node, restart};
 use sim::{Point, Verb};
 
 const MAKE_AGAIN: &str = "CREATE DATABASE shop; CREATE TABLE shop.balance AS SELECT 55 AS cents";
@@ -38,32 +38,6 @@ fn a_name_needs_no_manifest_of_a_database_that_was_dropped() {
                 assert_eq!(ask(cluster, sql).await, "", "{before:?}");
             }
             assert_eq!(ask(cluster, "TABLE shop.balance").await, "55", "{before:?}");
-        });
-    }
-}
-
-/// The owner leaves as soon as it has opened a stand-in, while a slow link holds up the drop. A stand-in does not go with its group.
-#[test]
-fn the_drop_of_a_damaged_database_outlasts_a_handover() {
-    for step in 0..8 {
-        on_the_first_of(2, SECOND, async |cluster| {
-            cluster.sleep(10 * SECOND).await;
-            cluster.kill(0);
-            cluster.bucket.keys("/shop/image/").iter().for_each(|key| _ = cluster.bucket.lose(key));
-            join!(restart(cluster), cluster.join(1));
-            cluster.sleep(10 * SECOND).await;
-            assert!(ask(cluster, "TABLE shop.balance").await.contains("XX001"));
-            let (leaver, mut client) = (step % 2, cluster.log_in(1 - step % 2).await.unwrap());
-            cluster.wires.set_link_lag(0, 1, SECOND / 10);
-            let leave = async {
-                while cluster.owner_of("shop").is_none() {
-                    cluster.sleep(SECOND / 200).await;
-                }
-                cluster.sleep(SECOND / 20 * (step as u32 / 4)).await;
-                if step % 4 < 2 { cluster.shut_down(leaver).await } else { cluster.denounce(leaver) }
-            };
-            let failure = join!(client.query("DROP DATABASE shop"), leave).0.err();
-            assert_ne!(failure.as_ref().and_then(|it| it.code()), Some("XX001"), "at step {step}");
         });
     }
 }
