@@ -1258,7 +1258,8 @@ fn no_history_expires_for_the_sake_of_half_a_snapshot() {
 fn a_snapshot_is_finished_though_whoever_asked_for_it_has_gone() {
     without_snapshots(async |cluster| {
         drop(cancel_a_copy_between_two_manifests(cluster).await);
-        cluster.sleep(100 * SECOND).await;
+        // Later, the cleaning up after the restart would ask for a snapshot too.
+        cluster.sleep(15 * SECOND).await;
         assert_eq!(cluster.bucket.keys("/shop/image/").len(), 1);
     });
 }
