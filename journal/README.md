@@ -205,6 +205,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [A COPY of scattered keys outgrows its node](bug-a-spilling-copy-kept-unchanged-pages.md) | open |
 | storage | [A tiny node outgrows its memory](bug-a-tiny-node-outgrows-its-memory.md) | open |
 | storage | [Cases that the fixes for damage and erasure left](bug-what-damage-and-size-still-keep.md) | open |
+| history | [A dropped template's pages stayed after its copy had let go](bug-a-dropped-templates-pages-stay.md) | open |
 | history | [A large copy stops a polled slot](bug-a-large-copy-stops-a-polled-slot.md) | open |
 | history | [The feed missed partitions, and a renamed backlog, from before an upgrade was finished](bug-the-feed-misses-partitions-during-an-upgrade.md) | open |
 | history | [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md) | open |

@@ -36,9 +36,13 @@ impl Expires {
         (self.retry_at, self.finished) = (Some(at), self.finished.saturating_add(has_finished.into()));
     }
 
-    /// If it is due, the caller must say when it is next.
+    /// If it is due, the caller must say when it is next. It stays due until then, since its record may be stored meanwhile.
     pub fn take_if_due(&mut self, horizon: Timestamp, now: Instant) -> bool {
         let is_reached = self.at.take_if(|at| *at <= horizon).inspect(|_| self.finished = 0).is_some();
-        is_reached | self.retry_at.take_if(|at| *at <= now).is_some()
+        let is_due = is_reached || self.retry_at.is_some_and(|at| at <= now);
+        if is_due {
+            self.retry_at = Some(now);
+        }
+        is_due
     }
 }
