@@ -196,6 +196,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A whole payment across databases starves behind lockers](bug-a-whole-payment-starves-behind-lockers.md) | open |
 | committing | [Readers that write elsewhere halve a writer's commits](bug-readers-halve-a-writers-commits.md) | open |
 | committing | [Two fixes brought needless errors](bug-three-needless-errors-of-locks-and-import.md) | open |
+| committing | [Two single objects still stop databases that could do without them](bug-two-single-objects-still-stop-databases.md) | open |
 | ownership | [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md) | open |
 | failover | [A part of the bucket answers nobody](bug-a-part-of-the-bucket-answers-nobody.md) | open |
 | failover | [Healthy nodes are replaced, and storms only count it](bug-healthy-nodes-are-replaced.md) | open |
