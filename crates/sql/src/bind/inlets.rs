@@ -160,8 +160,10 @@ impl Binder<'_> {
         let own = filter.strip_prefix(" WHERE ").unwrap_or("1");
         *filter = format!(" WHERE /*first {mark}*/({own})/*last {mark}*/");
         for (at, field) in outputs.iter_mut().enumerate() {
-            if !field.value.volatility.is_volatile() && decides(at, field) {
-                let sql = field.value.collated();
+            // In SQLite a collation would rise through whatever the reader makes of the value.
+            let is_movable = !field.value.volatility.is_volatile() && !field.value.sql.contains("COLLATE");
+            if is_movable && decides(at, field) {
+                let sql = field.value.sql.clone();
                 let mut inlets = self.inlets_for(&sql);
                 inlets.push(Inlet { mark: mark.clone(), sql, is_guarded: false });
                 field.set_inlets(inlets);

@@ -79,3 +79,21 @@ INSERT INTO receipts SELECT id, paid FROM (SELECT id, kind, debit(id) AS paid FR
 DELETE FROM charges RETURNING id
 SELECT * FROM owners o LEFT JOIN (SELECT id, debit(id) FROM accounts) s ON s.id = o.id WHERE coalesce(s.id, 0) = 0
 DELETE FROM charges RETURNING id
+
+## A condition that goes into a view compares as it would outside (connected to it)
+CREATE EXTENSION citext; CREATE TABLE bills (id int PRIMARY KEY, total numeric, terms jsonb, payer citext, code char(4))
+INSERT INTO bills VALUES (1, 7.50, '{"days": "9"}', 'Mill', 'a'), (2, 12, '{"days": "30"}', 'farm', 'b')
+CREATE FUNCTION same(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN n; END'
+CREATE VIEW sized AS SELECT *, payer::text AS spelt, CASE WHEN total > 9 THEN 'large' ELSE 'small' END AS size, same(id) FROM bills
+SELECT id FROM sized WHERE terms->>'days' < '5'
+SELECT id FROM sized WHERE total::text <> '7.5'
+SELECT id FROM sized WHERE total = 7.5
+SELECT id FROM sized WHERE total BETWEEN 8 AND 100
+SELECT id FROM sized WHERE total IN (7.5, 3)
+SELECT id FROM sized WHERE total IS NOT DISTINCT FROM 7.5
+SELECT id FROM sized WHERE payer = 'MILL'
+SELECT id FROM sized WHERE payer::text <> 'mill'
+SELECT id FROM sized WHERE spelt <> 'mill'
+SELECT id FROM sized WHERE code = 'a'
+SELECT id FROM sized WHERE size = 'large'
+SELECT id FROM sized WHERE CASE WHEN total > 9 THEN 'large' ELSE 'small' END = 'large'
