@@ -193,9 +193,8 @@ Entries keep the words of their day. The code has since taken the ones that data
 | Area | Entry | Status |
 |---|---|---|
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
-| committing | [A whole payment across databases starves behind lockers](bug-a-whole-payment-starves-behind-lockers.md) | open |
+| committing | [Locks missed rows, and waits for them failed](bug-locks-missed-rows-and-waits-failed.md) | open |
 | committing | [Readers that write elsewhere halve a writer's commits](bug-readers-halve-a-writers-commits.md) | open |
-| committing | [Two fixes brought needless errors](bug-three-needless-errors-of-locks-and-import.md) | open |
 | committing | [Two single objects still stop databases that could do without them](bug-two-single-objects-still-stop-databases.md) | open |
 | ownership | [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md) | open |
 | failover | [A part of the bucket answers nobody](bug-a-part-of-the-bucket-answers-nobody.md) | open |
@@ -245,6 +244,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A sealer acted on the only copy of a decision](bug-a-sealer-acted-on-one-copy.md) | fixed |
 | committing | [A stall of 0.7 s refused payments that were sent whole](bug-a-short-stall-refused-payments.md) | fixed |
 | committing | [When a paused node came back, its busiest database's backlog stalled bystanders for over a second](bug-a-stand-in-coordinated-a-busy-database.md) | fixed |
+| committing | [A whole payment across databases starved behind lockers](bug-a-whole-payment-starves-behind-lockers.md) | fixed |
 | committing | [An upgrade failed the open transactions of workers](bug-an-upgrade-failed-open-workers.md) | fixed |
 | committing | [An answer matched no group, and its node panicked](bug-answer-matched-no-group.md) | fixed |
 | committing | [clock_timestamp() conflicted with itself](bug-clock-timestamp-conflicted-with-itself.md) | fixed |
@@ -257,6 +257,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [Some commits changed rows that others had locked](bug-some-commits-passed-row-locks.md) | fixed |
 | committing | [Stricter locks refused four kinds of transaction](bug-stricter-locks-refuse-four-transactions.md) | fixed |
 | committing | [A transaction with the last serial never expired](bug-the-last-serial-never-expired.md) | fixed |
+| committing | [Two fixes brought needless errors](bug-three-needless-errors-of-locks-and-import.md) | fixed |
 | ownership | [A damaged batch or segment of a dead node kept all its databases out](bug-a-damaged-batch-stopped-every-database.md) | fixed |
 | ownership | [A drain paused databases for over 2 s](bug-a-drain-paused-databases-for-too-long.md) | fixed |
 | ownership | [A gateway waits for a database's last owner](bug-a-gateway-waits-for-the-last-owner.md) | fixed |
@@ -474,6 +475,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A listener of the fleet missed channels that have a dot](bug-a-listener-of-the-fleet-misses-dotted-channels.md) | fixed |
 | sessions | [A long load waited for newcomers to catch up](bug-a-long-load-waited-for-newcomers.md) | fixed |
 | sessions | [A query that asked about its session lost its notification](bug-a-notification-beside-a-session-function-was-dropped.md) | fixed |
+| sessions | [A pipelined FETCH had no description](bug-a-pipelined-fetch-had-no-description.md) | fixed |
 | sessions | [A procedure across databases ignored advisory locks](bug-a-procedure-across-databases-ignored-advisory-locks.md) | fixed |
 | sessions | [A procedure across databases stopped at a busy row once it had committed](bug-a-procedure-stopped-at-a-busy-row.md) | fixed |
 | sessions | [A procedure that had paid was told to retry](bug-a-procedure-that-had-paid-was-told-to-retry.md) | fixed |

@@ -20,6 +20,20 @@ pub struct Party {
 }
 
 impl Party {
+    /// Also if somebody on the way waits for one that its wait does not name.
+    pub fn may_wait_for(self, other: Self, all: &[LockWait]) -> bool {
+        let (mut seen, mut next) = (BTreeSet::new(), vec![self]);
+        while let Some(party) = next.pop() {
+            for wait in all.iter().filter(|wait| wait.waiter.is(party)) {
+                if wait.blockers.is_empty() || wait.blockers.iter().any(|blocker| blocker.is(other)) {
+                    return true;
+                }
+                next.extend(wait.blockers.iter().filter(|&&blocker| seen.insert(blocker)));
+            }
+        }
+        false
+    }
+
     fn is(self, other: Self) -> bool {
         self.process == other.process && self.transaction.zip(other.transaction).is_none_or(|(a, b)| a == b)
     }

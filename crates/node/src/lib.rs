@@ -181,6 +181,9 @@ impl Node {
             };
             let mut drained = pin!(self.shared.front.drain_until(deadline));
             while is_of_use() && host.timeout(TICK, &mut drained).await.is_none() {}
+            while is_of_use() && incarnation.coordinator.locking.has_any_behind_rows() {
+                host.sleep(TICK).await;
+            }
         };
         host.timeout(deadline - host.now(), leave).await;
         incarnation.notifier.close();

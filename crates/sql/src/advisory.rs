@@ -267,6 +267,7 @@ fn as_row_lock(lock: Lock, waits: bool) -> Wanted {
         target: Target::row(NO_TABLE, [values::Cell::Blob(&encode(&lock.key))].into_iter()),
         mode: if lock.is_shared { Mode::Share } else { Mode::Exclusive },
         if_locked: if waits { IfLocked::Wait } else { IfLocked::Skip },
+        timeout: None,
     }
 }
 
@@ -282,7 +283,8 @@ fn take_as_row_lock(context: &mut Context, lock: Lock, waits: bool) -> Result<Va
         ));
     }
     let depth = context.running.as_ref().map_or(0, |running| running.calls);
-    if !context.locks.take(as_row_lock(lock, waits), depth)? {
+    let wanted = Wanted { timeout: context.lock_timeout(), ..as_row_lock(lock, waits) };
+    if !context.locks.take(wanted, depth)? {
         return Ok(false.into());
     }
     context.locks.advisory.push(lock);

@@ -129,18 +129,21 @@ pub struct Wanted {
     pub target: Target,
     pub mode: Mode,
     pub if_locked: IfLocked,
+    /// The `lock_timeout` in milliseconds, if stored code has set that. Only the owner needs it.
+    #[serde(skip)]
+    pub timeout: Option<u32>,
 }
 
 impl Wanted {
     pub(crate) fn on_table(table: Id, mode: Mode, if_locked: IfLocked) -> Self {
-        Self { table, target: Target::Table(table), mode, if_locked }
+        Self { table, target: Target::Table(table), mode, if_locked, timeout: None }
     }
 
     /// A relation's definition counts as a row, which LOCK TABLE shares and a definition changes. So a definition waits for
     /// those who have locked its table in so many words, and not for all who merely use it.
     pub(crate) fn on_definition(relation: Id, mode: Mode, if_locked: IfLocked) -> Self {
         let target = Target::row(DEFINITIONS, [Cell::Integer(relation.into())].into_iter());
-        Self { table: DEFINITIONS, target, mode, if_locked }
+        Self { table: DEFINITIONS, target, mode, if_locked, timeout: None }
     }
 }
 

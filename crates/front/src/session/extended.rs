@@ -271,6 +271,8 @@ impl<B: Backend> Session<'_, B> {
                 error.filter(is_ungrammatical).map_or(Ok(None), |error| Err(error.in_phase(Phase::Parse)))?
             }
             Some(Scanned::Control(Control::Fetch { name, returns_rows: true, .. })) => {
+                // One of them may open the cursor.
+                Box::pin(self.run_pending_in_passing()).await?;
                 self.portals.cursor(name).and_then(|cursor| cursor.at_hand.columns.clone())
             }
             Some(Scanned::Control(control)) => control::columns(control),

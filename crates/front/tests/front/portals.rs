@@ -13,3 +13,14 @@ async fn a_portal_gives_every_row_once_across_windows() {
     let replies = wire.receive_until_ready(1).await.replace('x', "");
     assert_eq!(replies, format!("1 2 {a}s {b}s {c}s {d}s {e}C(SELECT 55) C(SELECT 0) Z(I)"));
 }
+
+#[tokio::test]
+async fn a_fetch_is_described_behind_the_call_that_opens_its_cursor() {
+    let (_server, mut wire) = Server::with_table().await;
+    let define = "Q CREATE FUNCTION f(c refcursor) RETURNS int LANGUAGE plpgsql AS $$ BEGIN OPEN c FOR SELECT 7 AS n; RETURN 1; END $$";
+    wire.check(define, "C(CREATE FUNCTION) Z(I)").await;
+    wire.check("Q BEGIN", "C(BEGIN) Z(T)").await;
+    wire.send("P - SELECT f('c') | B - - | E - | P - FETCH ALL c | B - - | DP - | E - | S").await;
+    let replies = wire.receive_until_ready(1).await;
+    assert!(replies.contains("T(n") && replies.contains("D(7)"), "{replies}");
+}

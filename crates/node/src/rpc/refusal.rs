@@ -106,6 +106,14 @@ impl From<SqlError> for Refusal {
 }
 
 impl Refusal {
+    /// For a request that has waited for a row. That may have taken all the time in which it would be sent again.
+    pub fn after_a_wait(self) -> Self {
+        match self {
+            Self::Retry(Cause::Moving, shard) => Self::Retry(Cause::QueueMoved, shard),
+            other => other,
+        }
+    }
+
     pub fn failed(state: SqlState, message: impl ToString) -> Self {
         Self::Failed(Box::new(SqlError::new(state, message.to_string())))
     }

@@ -1,6 +1,6 @@
 //! Waiting for one of a shard's [row locks](super::row_locks), until it is granted, times out or closes a deadlock.
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroU32, sync::Arc, time::Duration};
 
 use front::{
     Inquiry,
@@ -24,6 +24,7 @@ use crate::{
     rpc::{
         message::{Reply, Request},
         peers::Peers,
+        place::FIRM_GRACE,
         plan::Part,
         refusal::{Cause, Refusal},
     },
@@ -66,12 +67,13 @@ impl LockWaits {
             Target::Table(table) => ListedLock::Table(shard.id.0.clone(), table, wanted.mode),
             Target::Row(_) | Target::Busy(_) => ListedLock::Rows,
         };
-        let patience = match (wanted.if_locked, part.terms.lock_timeout) {
-            (IfLocked::Wait, limit) => {
-                limit.map_or(Duration::MAX, |millis| Duration::from_millis(millis.get().into()))
-            }
-            _ => NOWAIT_GRACE,
-        };
+        let patience =
+            match (wanted.if_locked, wanted.timeout.map_or(part.terms.lock_timeout, NonZeroU32::new)) {
+                (IfLocked::Wait, limit) => {
+                    limit.map_or(Duration::MAX, |millis| Duration::from_millis(millis.get().into()))
+                }
+                _ => NOWAIT_GRACE,
+            };
         let (began, since, mut next_search) = (self.host.now(), self.host.wall_micros(), DEADLOCK_TIMEOUT);
         let timeout =
             part.statements.iter().map(|statement| statement.timeout.unwrap_or(Duration::MAX)).max();
@@ -95,7 +97,8 @@ impl LockWaits {
             shard.tip(now).map_err(|_| Cause::QueueMoved)?;
             for &(other, since) in &blockers {
                 // A merchant's rows must not be out for as long as it takes to replace some other node.
-                if other.node.map_or(now - since >= PASS_TERM, |node| self.peers.is_silent(node)) {
+                let term = if other.is_firm { FIRM_GRACE } else { PASS_TERM };
+                if other.node.map_or(now - since >= term, |node| self.peers.is_silent(node)) {
                     holder.oust(other, wanted.target);
                 }
             }
@@ -107,6 +110,30 @@ impl LockWaits {
                 |(it, _): &(Claimant, _)| Party { process: it.process, transaction: Some(it.transaction.0) };
             let wait = LockWait { waiter, lock: lock.clone(), blockers: holding.map(party).collect(), since };
             waiting.show(wait.clone());
+            // A pass gives way at once, or each cycle through it would stop the row's whole queue for a second.
+            if blockers.iter().any(|&(other, since)| other.is_firm && now - since >= PASS_TERM) {
+                let all = tokio::select! {
+                    biased;
+                    () = granted.notified() => continue,
+                    all = self.on_all_nodes(PASS_TERM / 2) => all,
+                };
+                for firm in blockers.iter().filter(|it| it.0.is_firm && party(it).may_wait_for(waiter, &all))
+                {
+                    holder.oust(firm.0, wanted.target);
+                }
+            }
+            // A cycle that only the order of a queue closes is undone before any of its members gives up.
+            if waited >= DEADLOCK_TIMEOUT / 4 && holder.is_only_behind_waiters(wanted.target) {
+                let all = tokio::select! {
+                    biased;
+                    () = granted.notified() => continue,
+                    all = self.on_all_nodes(DEADLOCK_TIMEOUT / 4) => all,
+                };
+                if wait.blockers.iter().any(|it| it.may_wait_for(waiter, &all)) {
+                    holder.go_first(wanted.target);
+                    continue;
+                }
+            }
             if waited >= next_search || suspicion.is_some() {
                 next_search = waited + DEADLOCK_TIMEOUT;
                 let age = if suspicion.is_some() { Duration::ZERO } else { DEADLOCK_TIMEOUT / 4 };

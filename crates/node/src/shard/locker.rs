@@ -17,7 +17,7 @@ use protocol::Tip;
 
 use super::{
     lock::Guard,
-    passing::may_pass_a_lock,
+    passing::{Passing, may_pass_a_lock},
     run::{Change, Effort, Ran, Runner},
     state::Shard,
     uploads::Uploads,
@@ -30,6 +30,9 @@ use crate::{
     },
     shared::Context,
 };
+
+/// What a brief part is said to have taken, if it has waited for a row.
+pub const ROW_WAIT: Duration = Duration::from_millis(1);
 
 /// A part on its way to the lock, with all that has been done for it so far.
 pub struct Job {
@@ -81,6 +84,17 @@ impl Job {
     /// Whether running it again takes long, even with its pages at hand.
     pub fn is_slow(&self) -> bool {
         self.needs_thread() || self.must_upload
+    }
+
+    fn explain(&self, refusal: Refusal) -> Refusal {
+        if self.effort.passing.is_some() { refusal.after_a_wait() } else { refusal }
+    }
+
+    /// Has its rehearsal take a firm pass on each of its rows.
+    pub fn insist(&mut self, host: &Host, shard: &Shard) {
+        if !self.part.keeps_locks(self.goal) {
+            self.effort.passing = Some(Box::new(Passing::firm(host, shard, &self.part)));
+        }
     }
 
     fn lock_wait(&self, wait: Wait) -> Wait {
@@ -143,9 +157,9 @@ impl Locker {
                 result = Box::pin(self.run_at_length(shard, job, wait)).await;
             }
             if !can_supply(&result) {
-                return result;
+                return result.map_err(|refusal| job.explain(refusal));
             }
-            Box::pin(self.rehearse(shard, job, wait)).await?;
+            Box::pin(self.rehearse(shard, job, wait)).await.map_err(|refusal| job.explain(refusal))?;
         }
     }
 
@@ -202,7 +216,7 @@ impl Locker {
             Err(refusal) => return Err(refusal),
         }
         // One that has waited for a row must not be refused for being late, as a brief one would be.
-        let least = Duration::from_millis(job.effort.passing.is_some().into());
+        let least = if job.effort.passing.is_some() { ROW_WAIT } else { Duration::ZERO };
         Ok(if job.is_slow() { self.host.now() - began } else { least })
     }
 

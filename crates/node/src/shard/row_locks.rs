@@ -4,7 +4,7 @@
 //! alone, and losing one costs its holder a 40001.
 //!
 //! A transaction that ends with the run at hand holds nothing. If it has to wait, it is given a *pass*, which keeps the
-//! next holder out while it runs again.
+//! next holder out while it runs again. One that keeps losing its rows so is given *firm* passes on all of them.
 //!
 //! A row that SKIP LOCKED has taken and ROLLBACK TO has *given back* keeps nobody waiting, but other workers go on skipping it.
 //! COMMIT compares that answer too, so if one of them did the job, the giver would fail after it had done its next one.
@@ -43,6 +43,8 @@ pub struct Claimant {
     pub process: u32,
     /// Its session's. `None` if it wants only passes.
     pub node: Option<IncarnationId>,
+    /// Its passes last until it has those of its other shards too.
+    pub is_firm: bool,
 }
 
 #[derive(Clone)]
@@ -122,9 +124,10 @@ struct State {
     queues: Map<Target, Vec<Entry>>,
     holders: Map<Token, (Weak<Holder>, Requests)>,
     /// What the latest commits had locked, each with the version that it built on.
-    committed: VecDeque<(Target, Version)>,
-    /// The latest such version for which some of that has been dropped.
-    forgotten: Option<Version>,
+    committed: VecDeque<(Target, Option<u32>, Version)>,
+    /// For each table, the latest such version for which some of that has been dropped. `None` stands for any table.
+    forgotten: Map<Option<u32>, Version>,
+    waits: u64,
 }
 
 impl State {
@@ -174,6 +177,11 @@ pub const LAST_STEP: usize = usize::MAX - 1;
 const ALL_STEPS: Range<usize> = 0..usize::MAX;
 
 impl RowLocks {
+    /// How many have begun so far.
+    pub fn waits(&self) -> u64 {
+        self.state.lock().waits
+    }
+
     pub fn has_others_than(&self, transaction: Option<Token>) -> bool {
         self.is_in_use.load(SeqCst)
             && self.state.lock().holders.keys().any(|&holder| Some(holder) != transaction)
@@ -201,6 +209,17 @@ impl RowLocks {
         })
     }
 
+    /// Gives a pass, unless that would have to wait.
+    pub fn grant_if_free(&self, by: Claimant, wanted @ &Wanted { target, mode, .. }: &Wanted) -> bool {
+        let State { queues, holders, .. } = &mut *self.state.lock();
+        let (queue, entry) = (queues.entry(target).or_default(), Entry::new(by, wanted, LAST_STEP));
+        if !is_held(queue, by, mode) && obstacles(queue, 0, &entry, target).next().is_none() {
+            queue.push(entry);
+            holders.entry(by.transaction).or_default().1.push((target, LAST_STEP));
+        }
+        is_held(queue, by, mode)
+    }
+
     pub fn holder(&self, transaction: Token) -> Option<Arc<Holder>> {
         self.is_in_use.load(SeqCst).then(|| self.state.lock().holders.get(&transaction)?.0.upgrade())?
     }
@@ -226,16 +245,18 @@ impl RowLocks {
 
     /// Its commit has been appended after `version`. The next in line builds on that, and does not wait for the bucket.
     /// `passed` are the rows that it has locked only in its last run.
-    pub fn finish(&self, transaction: Option<Token>, passed: impl Iterator<Item = Target>, version: Version) {
+    pub fn finish(&self, transaction: Option<Token>, passed: impl Iterator<Item = Wanted>, version: Version) {
         let state = &mut *self.state.lock();
         let asked =
             transaction.and_then(|it| state.holders.get(&it)).into_iter().flat_map(|(_, asked)| asked);
-        let rows = asked.map(|it| it.0).chain(passed).filter(|target| matches!(target, Target::Row(_)));
-        for target in rows.take(REMEMBERED_COMMITS + 1) {
+        let table_of = |target| state.queues.get(target)?.iter().find_map(|entry| entry.table);
+        let locked =
+            asked.map(|it| (it.0, table_of(&it.0))).chain(passed.map(|it| (it.target, Some(it.table))));
+        for (target, table) in locked.filter(|it| matches!(it.0, Target::Row(_))) {
             if state.committed.len() == REMEMBERED_COMMITS {
-                state.forgotten = state.committed.pop_front().map(|(_, base)| base);
+                state.forgotten.extend(state.committed.pop_front().map(|(_, table, base)| (table, base)));
             }
-            state.committed.push_back((target, version));
+            state.committed.push_back((target, table, version));
         }
         transaction.inspect(|&transaction| state.release(transaction, ALL_STEPS, |_, _| false));
     }
@@ -264,15 +285,16 @@ impl RowLocks {
             .lock()
             .committed
             .iter()
-            .any(|(locked, base)| *locked == target && settled_to_tip.contains(base))
+            .any(|(locked, _, base)| *locked == target && settled_to_tip.contains(base))
     }
 
-    /// The version that the latest holder of any of these built its commit on. Only one who takes turns heeds a mere suspicion.
-    pub fn last_commit_of(&self, targets: &Set<Target>, takes_turns: bool) -> Option<Version> {
+    /// The version that the latest holder of any of these built its commit on. A mere suspicion counts only in the tables in
+    /// which the asker takes turns.
+    pub fn last_commit_of(&self, targets: &Set<Target>, takes_turns_in: &Set<u32>) -> Option<Version> {
         let state = self.state.lock();
-        let known =
-            state.committed.iter().rfind(|(target, _)| targets.contains(target)).map(|(_, base)| *base);
-        known.or(state.forgotten.filter(|_| takes_turns))
+        let known = state.committed.iter().rfind(|it| targets.contains(&it.0)).map(|it| it.2);
+        let tables = takes_turns_in.iter().flat_map(|&table| [Some(table), None]);
+        known.or_else(|| tables.filter_map(|table| state.forgotten.get(&table).copied()).max())
     }
 }
 
@@ -282,13 +304,14 @@ fn is_held(queue: &[Entry], by: Claimant, mode: Mode) -> bool {
 
 impl Holder {
     pub fn ask(&self, by: Claimant, wanted @ &Wanted { target, mode, .. }: &Wanted, step: usize) -> Asked {
-        let State { queues, holders, .. } = &mut *self.locks.state.lock();
+        let State { queues, holders, waits, .. } = &mut *self.locks.state.lock();
         let queue = queues.entry(target).or_insert_with(|| Vec::with_capacity(1));
         if is_held(queue, by, mode) {
             return Asked::HeldAlready;
         }
         let entry = Entry::new(by, wanted, step);
         let waiter = obstacles(queue, queue.len(), &entry, target).next().map(|_| Arc::new(Notify::new()));
+        *waits += u64::from(waiter.is_some());
         queue.push(Entry { waiter: waiter.clone(), ..entry });
         holders.entry(self.transaction).or_default().1.push((target, step));
         waiter.map_or(Asked::Granted, Asked::Queued)
@@ -316,7 +339,7 @@ impl Holder {
     pub fn blockers(&self, target: Target, now: Instant) -> Vec<(Claimant, Instant)> {
         let mut state = self.locks.state.lock();
         let Some(queue) = state.queues.get_mut(&target) else { return Vec::new() };
-        let own = queue.iter().position(|it| it.by.transaction == self.transaction && it.waiter.is_some());
+        let own = self.place_in(queue);
         let all = own.iter().flat_map(|&at| obstacles(queue, at, &queue[at], target));
         let note = |at: usize, queue: &mut [Entry]| match &mut queue[at] {
             Entry { by, waiter: None, in_the_way_since, .. } => (*by, *in_the_way_since.get_or_insert(now)),
@@ -325,12 +348,39 @@ impl Holder {
         Vec::from_iter(all.take(MOST_BLOCKERS)).into_iter().map(|at| note(at, queue)).collect()
     }
 
+    fn place_in(&self, queue: &[Entry]) -> Option<usize> {
+        queue.iter().position(|it| it.by.transaction == self.transaction && it.waiter.is_some())
+    }
+
+    pub fn is_only_behind_waiters(&self, target: Target) -> bool {
+        self.locks.state.lock().queues.get(&target).is_some_and(|queue| {
+            self.place_in(queue).is_some_and(|at| obstacles(queue, 0, &queue[at], target).next().is_none())
+        })
+    }
+
+    pub fn go_first(&self, target: Target) {
+        if let Some(queue) = self.locks.state.lock().queues.get_mut(&target)
+            && let Some(at) = self.place_in(queue)
+        {
+            queue[..=at].rotate_right(1);
+            admit_waiters(queue, target);
+        }
+    }
+
     /// The transactions with which this row merely lingers.
     pub fn lingerers(&self, target: Target) -> Set<Token> {
         let state = self.locks.state.lock();
         let granted = || state.queues.get(&target).into_iter().flatten().filter(|it| it.waiter.is_none());
         let only_lingers = |entry: &&Entry| entry.lingers() && !granted().any(|it| it.is_held_by(entry.by));
         granted().filter(only_lingers).map(|it| it.by.transaction).collect()
+    }
+
+    /// Those of these that linger with other transactions.
+    pub fn lingering_among(&self, targets: &Set<Target>) -> Set<Target> {
+        let state = self.locks.state.lock();
+        let is_of_other = |it: &Entry| it.lingers() && it.by.transaction != self.transaction;
+        let lingers = |target: &Target| state.queues.get(target).is_some_and(|it| it.iter().any(is_of_other));
+        targets.iter().copied().filter(lingers).collect()
     }
 
     /// For a row that it waits for.

@@ -312,7 +312,7 @@ impl Shard {
     /// The part commits on top of `version`. If it has no steps, it is only a transaction's errand to a sequence.
     pub fn release_rows(&self, part: &Part, footprint: &sql::locks::Footprint, version: protocol::Version) {
         let is_new = |lock: &sql::locks::Wanted| lock.mode.stops_writers() && !part.statements.is_empty();
-        let mut passed = footprint.locks().filter(is_new).map(|lock| lock.target).peekable();
+        let mut passed = footprint.locks().filter(is_new).peekable();
         let transaction =
             part.interactive.filter(|_| part.course.steps > 0 && self.row_locks.get().is_some());
         if transaction.is_some() || passed.peek().is_some() {

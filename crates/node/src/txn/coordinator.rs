@@ -92,13 +92,14 @@ impl Coordinator {
             return Err(Refusal::unexpected(Reply::Done));
         }
         let (mut progress, mut reruns) = (Progress::before_any_attempt(plan), 0..RERUNS);
+        let mut behind_rows = None;
         loop {
             // Finding a sequencer can take a while, so it too happens before the locks.
             let locked = async {
                 self.health
                     .unless_canceled(cancel, async { Ok(self.sequencing.await_term().await?) })
                     .await?;
-                self.locking.lock_all(plan, &mut progress, deadline, cancel).await
+                self.locking.lock_all(plan, &mut progress, deadline, cancel, &mut behind_rows).await
             };
             let (decided, had_locks) = match locked.await {
                 Ok(locks) => (self.decide(plan, locks).await, true),
@@ -110,6 +111,7 @@ impl Coordinator {
                 matches!(cause, Cause::Unreachable | Cause::Silent) || cause == Cause::LockBusy && had_locks;
             let pause = match cause {
                 Cause::Rewound => Duration::ZERO,
+                Cause::Moving if behind_rows.is_some() => return decided.map_err(Refusal::after_a_wait),
                 // While a refusal can still be prompt, it is better than another try.
                 _ if !deadline.has_passed(self.host.now()) => return decided,
                 Cause::BucketSlow => self.decisions.vote_deadline(),

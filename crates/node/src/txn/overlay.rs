@@ -99,6 +99,21 @@ impl Overlays {
         reveal: Reveal,
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
+        let waits = || shard.row_locks.get().map_or(0, |locks| locks.waits());
+        let before = waits();
+        let reply = self.run_step(shard, part, token, footing, reveal, cancel).await;
+        reply.map_err(|refusal| if waits() == before { refusal } else { refusal.after_a_wait() })
+    }
+
+    async fn run_step(
+        &self,
+        shard: &Shard,
+        part: &Arc<Part>,
+        token: Token,
+        footing: Footing,
+        reveal: Reveal,
+        cancel: &Cancel,
+    ) -> Result<Reply, Refusal> {
         // A count must hold on the tip when it commits.
         let needs_tip = footing == Footing::Newest || part.statements.iter().all(Statement::may_write);
         let (is_new, mut locks) =

@@ -556,8 +556,7 @@ fn a_claim_that_its_client_has_not_seen_follows_the_data_at_commit() {
 }
 
 #[test]
-#[should_panic(expected = "the payment has not had its turn")]
-fn known_bug_a_whole_payment_across_databases_starves_behind_lockers() {
+fn a_whole_payment_across_databases_gets_its_turn_behind_lockers() {
     on_three_nodes(async |cluster| {
         let rows = Vec::from_iter((0..8).map(|id| (["shop", "mill"][id % 2], id)));
         let create = |name| format!("CREATE TABLE {name}.public.t AS SELECT generate_series(0, 7) id, 0 n");
@@ -665,8 +664,7 @@ fn a_claim_does_not_keep_to_its_rows_once_its_subquery_wants_more() {
 }
 
 #[test]
-#[should_panic(expected = "the payer has lost its commit")]
-fn known_bug_returning_passes_a_row_that_a_handler_has_given_up() {
+fn returning_waits_for_a_row_that_a_handler_has_given_up() {
     on_three_nodes(async |cluster| {
         let body = "IF (SELECT cents FROM balance FOR UPDATE) < 300 THEN RAISE 'too little'; END IF; RETURN 'paid'; \
             EXCEPTION WHEN raise_exception THEN INSERT INTO noise VALUES (1); RETURN 'declined'";
@@ -678,15 +676,22 @@ fn known_bug_returning_passes_a_row_that_a_handler_has_given_up() {
         payer.say("BEGIN").await;
         assert_eq!(payer.say("SELECT pay()").await, "declined");
         depositor.say("BEGIN").await;
-        let deposit = "SET LOCAL lock_timeout = '1s'; UPDATE balance SET cents = 500 RETURNING cents";
-        let told = [depositor.say(deposit).await, depositor.say("COMMIT").await];
-        assert_eq!(payer.say("COMMIT").await, "", "the payer has lost its commit, after {told:?}");
+        let deposit = async {
+            let began = cluster.world.now();
+            let told = depositor.say("UPDATE balance SET cents = 500 RETURNING cents").await;
+            assert!(cluster.world.now() - began >= 3 * SECOND, "the deposit has not waited");
+            [told, depositor.say("COMMIT").await]
+        };
+        let commit = async {
+            cluster.sleep(3 * SECOND).await;
+            payer.say("COMMIT").await
+        };
+        assert_eq!(join!(deposit, commit), (["500".into(), "".into()], "".into()));
     });
 }
 
 #[test]
-#[should_panic(expected = "an untouched row")]
-fn known_bug_locks_on_other_rows_fail_a_reader_that_locks_late() {
+fn locks_in_other_tables_do_not_fail_a_reader_that_locks_late() {
     on_three_nodes(async |cluster| {
         let set_up = format!("{JOBS}; INSERT INTO jobs SELECT generate_series(1, 300)");
         let (mut reader, mut worker) = two_after(cluster, &set_up).await;
@@ -698,5 +703,169 @@ fn known_bug_locks_on_other_rows_fail_a_reader_that_locks_late() {
             "1",
             "it cannot lock an untouched row"
         );
+    });
+}
+
+#[test]
+fn a_second_lock_finds_a_row_that_has_come_since_the_first() {
+    for search in [
+        "SELECT id FROM jobs FOR UPDATE",
+        "SELECT id FROM jobs FOR KEY SHARE",
+        "DELETE FROM jobs RETURNING id",
+    ] {
+        on_three_nodes(async |cluster| {
+            let (mut locker, mut other) = two_after(cluster, JOBS).await;
+            assert_eq!([locker.say(LOCK).await, other.say("INSERT INTO jobs VALUES (1)").await], ["100", ""]);
+            assert_eq!([locker.say(search).await, locker.say(SET_TO_500).await], ["1", ""], "{search}");
+        });
+    }
+}
+
+#[test]
+fn a_query_locks_what_its_offset_skips_and_not_what_its_reader_filters() {
+    on_three_nodes(async |cluster| {
+        let (mut locker, mut other) =
+            two_after(cluster, &format!("{JOBS}; INSERT INTO jobs VALUES (1), (2), (3)")).await;
+        for (query, given, free) in [
+            ("SELECT id FROM jobs ORDER BY -id OFFSET 1 LIMIT 1 FOR UPDATE", "2", "1"),
+            ("SELECT id FROM jobs ORDER BY id OFFSET 1 LIMIT 1 FOR UPDATE SKIP LOCKED", "2", "3"),
+            ("SELECT * FROM (SELECT id FROM jobs FOR UPDATE) j WHERE id = 1", "1", "23"),
+            ("SELECT * FROM (SELECT id FROM jobs ORDER BY id LIMIT 2 FOR UPDATE) j WHERE id = 1", "1", "3"),
+            ("SELECT count(*) FROM (SELECT FROM jobs FOR UPDATE) j", "3", ""),
+        ] {
+            assert_eq!(locker.say(&format!("ROLLBACK; BEGIN; {query}")).await, given, "{query}");
+            assert_eq!(
+                other.say("SELECT id FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED").await,
+                free,
+                "{query}"
+            );
+        }
+    });
+}
+
+#[test]
+fn a_change_of_a_keys_type_waits_for_the_locks_on_its_rows() {
+    on_three_nodes(async |cluster| {
+        let (mut worker, mut other) =
+            two_after(cluster, &format!("{JOBS}; INSERT INTO jobs VALUES (1)")).await;
+        assert_eq!(worker.say(&format!("BEGIN; {NEXT_JOB}")).await, "1");
+        assert_eq!(
+            other.say("SET lock_timeout = '1s'; ALTER TABLE jobs ALTER id TYPE numeric").await,
+            "55P03"
+        );
+    });
+}
+
+#[test]
+fn a_whole_payment_that_insists_on_its_rows_deadlocks_nobody() {
+    on_three_nodes(async |cluster| {
+        let (tables, end) =
+            (["shop", "mill"].map(|it| format!("{it}.public.balance")), cluster.world.now() + 30 * SECOND);
+        let work = async |number: usize| {
+            let mut client = Client::new(cluster, number).await;
+            let [first, second] =
+                tables.each_ref().map(|it| format!("UPDATE {it} SET cents = cents + 1 RETURNING 'ok'"));
+            while cluster.world.now() < end {
+                if number < 2 {
+                    assert_eq!(client.say(&format!("{second}; {first}")).await, "ok");
+                } else {
+                    for sql in [format!("BEGIN; {first}"), second.clone()] {
+                        assert_eq!(client.say(&sql).await, "ok");
+                        cluster.sleep(cluster.dice.up_to(SECOND)).await;
+                    }
+                    assert_eq!(client.say("COMMIT").await, "");
+                }
+            }
+        };
+        futures::future::join_all((0..5).map(work)).await;
+    });
+}
+
+#[test]
+fn a_functions_own_lock_timeout_holds() {
+    on_three_nodes(async |cluster| {
+        let body = "PERFORM FROM balance FOR UPDATE";
+        let functions = [
+            function("by_clause()", "void SET lock_timeout = 100", body),
+            function("by_statement()", "void", &format!("SET LOCAL lock_timeout = '1s'; {body}")),
+        ];
+        let (mut holder, mut waiter) = two_after(cluster, &functions.join("; ")).await;
+        holder.say(LOCK).await;
+        for call in ["SELECT by_clause()", "SELECT by_statement()", "BEGIN; SELECT by_clause()"] {
+            assert_eq!(waiter.say(call).await, "55P03", "{call}");
+        }
+    });
+}
+
+#[test]
+fn the_order_of_a_tables_queue_makes_no_deadlock() {
+    on_three_nodes(async |cluster| {
+        let (mut first, mut second) =
+            two_after(cluster, &format!("{JOBS}; INSERT INTO jobs VALUES (1), (2)")).await;
+        let mut migrator = Client::new(cluster, 0).await;
+        assert_eq!([first.say(&format!("BEGIN; {NEXT_JOB}")).await, second.say(LOCK).await], ["1", "100"]);
+        let after = async |seconds: u32, client: &mut Client, sql: &str| {
+            cluster.sleep(seconds * SECOND).await;
+            [client.say(sql).await, client.say("COMMIT").await].concat()
+        };
+        let told = join!(
+            after(0, &mut migrator, "BEGIN; LOCK jobs IN EXCLUSIVE MODE"),
+            after(1, &mut second, "SELECT id FROM jobs WHERE id = 2 FOR UPDATE"),
+            after(3, &mut first, "SELECT cents FROM balance FOR UPDATE"),
+        );
+        assert_eq!(<[_; 3]>::from(told), ["", "2", "100"]);
+    });
+}
+
+#[test]
+fn waits_for_a_row_outlast_a_restart_of_its_owner() {
+    for restarted in ["shop", "mill"] {
+        on_three_nodes(async |cluster| {
+            let owner = cluster.owner_of(restarted).unwrap();
+            let elsewhere = || Client::new(cluster, owner + 1);
+            let (mut holder, mut locker, mut payer) = join!(elsewhere(), elsewhere(), elsewhere());
+            holder.say(&format!("{JOBS}; INSERT INTO jobs VALUES (1)")).await;
+            assert_eq!(
+                [holder.say(LOCK).await, locker.say(&format!("BEGIN; {NEXT_JOB}")).await],
+                ["100", "1"]
+            );
+            let restart = async {
+                cluster.sleep(3 * SECOND).await;
+                cluster.shut_down(owner).await;
+                cluster.join(owner).await;
+                while cluster.owner_of(restarted) != Some(owner) {
+                    ask(cluster, "TABLE shop.balance; TABLE mill.balance").await;
+                    cluster.sleep(SECOND).await;
+                }
+                cluster.sleep(2 * SECOND).await;
+                holder.say("COMMIT").await
+            };
+            let lock = locker.say("SET statement_timeout = 0; SELECT cents FROM balance FOR UPDATE");
+            assert_eq!(<[_; 2]>::from(join!(lock, restart)), ["100", ""]);
+
+            let pay = payer.say("UPDATE balance SET cents = 0; UPDATE mill.public.balance SET cents = 200");
+            let leave = async {
+                cluster.sleep(3 * SECOND).await;
+                cluster.shut_down(owner).await;
+            };
+            let release = async {
+                cluster.sleep(12 * SECOND).await;
+                locker.say("COMMIT").await
+            };
+            assert_eq!(join!(pay, leave, release), ("".into(), (), "".into()));
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "an untouched row")]
+fn known_bug_locks_on_other_rows_fail_a_reader_that_locks_late() {
+    on_three_nodes(async |cluster| {
+        let set_up = format!("{JOBS}; INSERT INTO jobs SELECT generate_series(0, 300)");
+        let (mut reader, mut worker) = two_after(cluster, &set_up).await;
+        assert_eq!(reader.say("BEGIN; SELECT count(*) FROM jobs").await, "301");
+        worker.say("DELETE FROM jobs WHERE id IN (SELECT id FROM jobs WHERE id > 0 FOR UPDATE)").await;
+        let told = reader.say("SELECT id FROM jobs WHERE id = 0 FOR UPDATE").await;
+        assert_eq!(told, "0", "it cannot lock an untouched row");
     });
 }

@@ -68,6 +68,10 @@ pub fn hide_keys(locked: &mut [Locked], outputs: &mut Vec<Field>) {
     }
 }
 
+fn calls(locked: &[Locked]) -> String {
+    join(locked.iter().map(|it| it.call(names::LOCK, Some(&it.contents))), " AND ")
+}
+
 fn if_locked(clause: &RowLock) -> IfLocked {
     match clause.nonblock {
         None => IfLocked::Wait,
@@ -144,6 +148,14 @@ impl Binder<'_> {
             written.locks.extend_from_slice(clauses);
         }
         let mut query = self.as_derived(|binder| binder.query_of(&written))?;
+        // SQLite tests a subquery last. So the reader's conditions come before the locks, as in PostgreSQL.
+        if let Some(rest) = query.rest.strip_suffix(&calls(&query.locked))
+            && query.locks
+            && !query.locked.is_empty()
+            && !written.is_limited()
+        {
+            query.rest = format!("{rest}(SELECT {})", calls(&query.locked));
+        }
         let locked = if query.locks { Vec::new() } else { std::mem::take(&mut query.locked) };
         Ok((self.resolve_outputs(query)?, locked))
     }
@@ -181,7 +193,7 @@ impl Binder<'_> {
             }
             self.probes_locks |= entry.if_locked != IfLocked::Wait;
         }
-        let calls = join(outer.locked.iter().map(|it| it.call(names::LOCK, Some(&it.contents))), " AND ");
+        let calls = calls(&outer.locked);
         Ok(Query { closed: true, locks: true, rest: format!("{} WHERE {calls}", outer.rest), ..outer })
     }
 

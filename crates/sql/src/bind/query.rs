@@ -198,6 +198,11 @@ impl Binder<'_> {
             body => self.sorted(body, query.order)?,
         };
         let is_sorted = sorted.is_sorted || !query.order.is_empty();
+        // The rows that OFFSET steps over are locked too.
+        if query.offset.is_some() && !query.locks.is_empty() {
+            let locking = self.locking(Query { is_sorted, ..sorted }, query)?;
+            return self.keeping_keys(locking, |binder, locking| binder.limited(locking, query));
+        }
         let limited = self.keeping_keys(sorted, |binder, sorted| binder.limited(sorted, query))?;
         self.locking(Query { is_sorted, ..limited }, query)
     }

@@ -13,6 +13,11 @@ fn only_attaches(old: &Table, new: &Table) -> bool {
     attached(new) > attached(old) && !differ(&old.columns, &new.columns)
 }
 
+fn key_of(table: &Table) -> Vec<(usize, values::Type)> {
+    let positions = table.primary_key().and_then(|index| index.columns()).unwrap_or_default();
+    positions.into_iter().map(|at| (at, table.columns[at].ty)).collect()
+}
+
 impl Notes {
     pub fn note_definition(&mut self, before: &Catalog, after: &Catalog) {
         if !self.note_changes(DEFINITIONS) {
@@ -22,6 +27,11 @@ impl Notes {
             match after.tables.get(at).into_iter().chain(&after.tables).find(|new| new.id == old.id) {
                 Some(new) if !differ(old, new) => {}
                 Some(new) if only_attaches(old, new) => self.redefine(old.id, Mode::RowExclusive),
+                // A lock names its row by the key, and would be lost with that.
+                Some(new) if differ(&key_of(old), &key_of(new)) => {
+                    self.want(Wanted::on_table(before.locked_as(old), Mode::Exclusive, IfLocked::Wait));
+                    self.note_replacement(old.id);
+                }
                 _ => self.note_replacement(old.id),
             }
         }

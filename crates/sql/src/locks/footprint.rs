@@ -6,7 +6,7 @@ use std::{mem, sync::Arc};
 use super::{IfLocked, Mode, Wanted, trace::Trace};
 use crate::catalog::Id;
 
-/// Beyond so many locks, which take 2.4 MB, only their tables are kept.
+/// Beyond so many locks, which take 3.2 MB, only their tables are kept.
 const MOST_LOCKS: usize = 100_000;
 /// Each step copies so many at most. Earlier ones are shared.
 const MOST_RECENT: usize = 64;

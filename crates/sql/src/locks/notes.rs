@@ -71,6 +71,8 @@ pub(crate) struct Query {
     depth: usize,
     /// Given at the latest when it first asks whether to skip a row.
     name: Option<u32>,
+    /// See [`Wanted::timeout`].
+    timeout: Option<u32>,
     /// A hash.
     text: u64,
     search: Option<Search>,
@@ -144,8 +146,8 @@ impl Notes {
     }
 
     /// Returns the query that it runs inside.
-    pub fn begin_query(&mut self, depth: usize) -> Query {
-        mem::replace(&mut self.own.query, Query { depth, ..Query::default() })
+    pub fn begin_query(&mut self, depth: usize, timeout: Option<u32>) -> Query {
+        mem::replace(&mut self.own.query, Query { depth, timeout, ..Query::default() })
     }
 
     pub fn end_query(&mut self, outer: Query) -> Result<()> {
@@ -187,7 +189,7 @@ impl Notes {
             ));
         }
         // A simple expression in stored code is evaluated without a query of its own.
-        let outer = (depth != self.own.query.depth).then(|| self.begin_query(depth));
+        let outer = (depth != self.own.query.depth).then(|| self.begin_query(depth, wanted.timeout));
         let has_it = wanted.if_locked != IfLocked::Skip || !self.skips(&wanted, None);
         if has_it {
             self.want(wanted);
@@ -242,6 +244,7 @@ impl Notes {
     }
 
     pub fn want(&mut self, mut wanted: Wanted) {
+        wanted.timeout = self.own.query.timeout;
         if self.own.query.refused.is_some() {
             return;
         } else if wanted.if_locked == IfLocked::Skip {
@@ -373,7 +376,7 @@ impl Notes {
                 true => [Mode::RowExclusive, Mode::Exclusive],
                 false => [Mode::KeyChange, Mode::AccessExclusive],
             }
-            .map(|mode| Wanted { table, target, mode, if_locked: IfLocked::Wait });
+            .map(|mode| Wanted { target, ..Wanted::on_table(table, mode, IfLocked::Wait) });
             // COMMIT must know that it has changed the row, and not only locked it.
             self.footprint.add(blind);
             self.want_for_change(if is_read_back { seen } else { blind });

@@ -42,7 +42,7 @@ impl Names {
 /// These travel among an answer's locks, as if SKIP LOCKED had taken them.
 impl Wanted {
     fn remark(target: Target) -> Self {
-        Self { table: 0, target, mode: Mode::AccessShare, if_locked: IfLocked::Skip }
+        Self { table: 0, target, mode: Mode::AccessShare, if_locked: IfLocked::Skip, timeout: None }
     }
 
     /// Says that the first run has come to whatever has this name.

@@ -187,6 +187,7 @@ fn row_lock(call: &Call, locks: &Notes) -> Result<Option<Wanted>> {
         target,
         mode: Mode::ON_ROWS[strength as usize],
         if_locked: [IfLocked::Wait, IfLocked::Skip, IfLocked::Fail][if_locked as usize],
+        timeout: None,
     }))
 }
 

@@ -90,7 +90,8 @@ pub fn run(
     }
 
     let mut context = connection.context();
-    let outer_query = context.locks.begin_query(own.depth);
+    let timeout = context.lock_timeout();
+    let outer_query = context.locks.begin_query(own.depth, timeout);
     context.locks.begin_plan(plan, text, arguments);
     context.running().overlap.begin(own);
     let outer = (std::mem::take(&mut context.shelf), std::mem::replace(&mut context.writes, plan.writes));

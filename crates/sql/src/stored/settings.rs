@@ -98,6 +98,15 @@ impl Context {
         })
     }
 
+    /// In milliseconds, if stored code has set it.
+    pub fn lock_timeout(&self) -> Option<u32> {
+        let running = self.running.as_ref()?;
+        let set = running.settings.iter().chain(&running.clauses).rfind(|it| it.name == "lock_timeout")?;
+        [("", 1), ("ms", 1), ("s", 1000), ("min", 60_000)].into_iter().find_map(|(unit, millis)| {
+            Some(set.value.as_ref()?.strip_suffix(unit)?.parse::<u32>().ok()?.saturating_mul(millis))
+        })
+    }
+
     /// Returns the new value.
     pub fn set(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Result<String> {
         let name = name.to_ascii_lowercase();

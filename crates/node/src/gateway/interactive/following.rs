@@ -13,6 +13,9 @@ use crate::rpc::{
     refusal::{Cause, Refusal},
 };
 
+/// A step that waits for a row may see its shard move several times, as when each node is restarted in turn.
+const MOST_MOVES: usize = 8;
+
 impl Interactive {
     /// Keeps the anchor that comes with the reply.
     pub(super) async fn send_step(
@@ -24,9 +27,10 @@ impl Interactive {
     ) -> Result<Reply, Refusal> {
         // Unboxed, this large future would be copied at each level of its callers.
         let mut reply = Box::pin(self.client.ask_cancellably(part, step.clone(), cancel)).await;
-        if let Err(Refusal::Retry(Cause::PinLost, _)) = reply {
+        let mut moves = 0..MOST_MOVES;
+        while matches!(reply, Err(Refusal::Retry(Cause::PinLost, _))) && moves.next().is_some() {
             Box::pin(self.repin(index, cancel)).await?;
-            reply = Box::pin(self.client.ask_cancellably(part, step, cancel)).await;
+            reply = Box::pin(self.client.ask_cancellably(part, step.clone(), cancel)).await;
         }
         let (reply, anchor) = match reply? {
             Reply::Anchored(results, anchors) if anchors.len() == 1 => {

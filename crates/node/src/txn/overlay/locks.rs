@@ -6,8 +6,8 @@ use host::Set;
 use pages::Image;
 use protocol::Tip;
 use sql::{
-    Answer,
-    locks::{IfLocked, Target, Wanted},
+    Answer, Command,
+    locks::{IfLocked, Mode, Target, Wanted},
 };
 use values::SqlState;
 
@@ -65,7 +65,7 @@ impl Overlays {
     ) -> Result<Taken, Refusal> {
         let (by, step, answers) =
             (claimant(part, Goal::Pin), part.course.steps, &Vec::from_iter(ran.effects()));
-        let all = Vec::from_iter(
+        let mut all = Vec::from_iter(
             answers.iter().enumerate().flat_map(|(at, it)| locks_of(it).map(move |lock| (at, lock))),
         );
         let targets = Set::from_iter(all.iter().map(|(_, lock)| lock.target));
@@ -77,6 +77,13 @@ impl Overlays {
         }
         let locks = shard.row_locks.get_or_init(Arc::default);
         let holder = &**pin.locks.insert(locks.enter(by.transaction));
+        // A change that is read back has the mode of a plain lock, which does not wait for a row that lingers.
+        let lingering = holder.lingering_among(&targets);
+        let changes = ran.footprint.locks().take_while(|_| !lingering.is_empty());
+        for change in changes.filter(|it| it.mode.is_blind() && lingering.contains(&it.target)) {
+            let first = all.iter().find(|(_, lock)| lock.target == change.target);
+            all.extend(first.map(|&(index, _)| (index, change)));
+        }
         let bytes = (holder.count() + all.len()) * BYTES_PER_LOCK;
         let covered = self.shared.engine.pool().cover(&mut holder.reservation.lock(), part.tenant(), bytes);
         covered.map_err(|refusal| Refusal::Failed(Box::new(refusal.into())))?;
@@ -85,7 +92,7 @@ impl Overlays {
             (Attempt(Some(holder), step), Set::default(), false);
         // An earlier try may have found this snapshot too old for these, and then stopped on a newer one for want of something else.
         let unchecked = if footing == Footing::Overlay { holder.asked_since(step) } else { Set::default() };
-        let mut takes_turns = false;
+        let mut takes_turns_in = Set::default();
         for (index, wanted) in all {
             match holder.ask(by, &wanted, step) {
                 Asked::HeldAlready if !unchecked.contains(&wanted.target) => continue,
@@ -109,7 +116,7 @@ impl Overlays {
                 }
             }
             // Those who take turns by a lock count on seeing what the last has done, even if it keeps no writer out.
-            takes_turns |= wanted.mode.excludes(wanted.mode);
+            takes_turns_in.extend(wanted.mode.excludes(wanted.mode).then_some(wanted.table));
             relied_on.extend(
                 (wanted.mode.stops_writers() || wanted.mode.excludes(wanted.mode)).then_some(wanted.target),
             );
@@ -124,15 +131,19 @@ impl Overlays {
         if !relied_on.is_empty() {
             *holder.holds_since.lock() = tip.version;
         }
-        let newer = match tip.version == pin.base.version || !has_waited && relied_on.is_empty() {
+        // Code that locks all that it reads must also be given the rows that have come since its first lock.
+        let may_lack_rows = part.course.stops_writers && answers.iter().any(|it| locks_what_it_finds(it));
+        let is_indifferent = !has_waited && relied_on.is_empty() && !may_lack_rows;
+        let newer = match tip.version == pin.base.version || is_indifferent {
             true => None,
             false if relied_on.iter().any(|target| matches!(target, Target::Table(_))) => Some(tip),
             false => {
                 // A row may stand for others, which its last holder has changed. So it counts even if it is the same itself.
                 // The tip of a busy shard would have to wait for the decisions of later payments too.
-                let after_holder =
-                    (locks.last_commit_of(&relied_on, takes_turns).filter(|&base| base >= pin.base.version))
-                        .map(|base| shard.state.lock().history.first_after(base));
+                let after_holder = (locks
+                    .last_commit_of(&relied_on, &takes_turns_in)
+                    .filter(|&base| base >= pin.base.version))
+                .map(|base| shard.state.lock().history.first_after(base));
                 let oldest = after_holder.as_ref().unwrap_or(&pin.base);
                 let needs_tip = has_waited && !relied_on.is_empty() && after_holder.is_none()
                     || oldest.version < tip.version
@@ -184,6 +195,15 @@ fn locks_of(answer: &Answer) -> impl Iterator<Item = Wanted> {
     answer.locks.iter().copied().filter(Wanted::is_lock)
 }
 
+fn locks_what_it_finds(answer: &Answer) -> bool {
+    let on_table = |mode| locks_of(answer).any(|it| it.mode == mode && matches!(it.target, Target::Table(_)));
+    match answer.command {
+        Command::Update | Command::Delete => answer.columns.is_some(),
+        Command::Insert | Command::Copy => false,
+        _ => on_table(Mode::RowShare),
+    }
+}
+
 fn is_undone(answer: &Answer, target: Target) -> bool {
     answer.guarded.as_ref().is_some_and(|it| it.undone.contains(&target))
 }
@@ -213,7 +233,7 @@ pub(super) fn abridge(ran: &mut Ran) {
 }
 
 fn abridge_answer(answer: &mut Answer) {
-    let (mut is_first, is_query) = (true, answer.command == sql::Command::Select);
+    let (mut is_first, is_query) = (true, answer.command == Command::Select);
     let needed = answer.locks.iter().filter(|it| {
         it.if_locked == IfLocked::Skip
             || (is_query && matches!(it.target, Target::Row(_)) || it.mode.stops_writers())
