@@ -193,6 +193,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | Area | Entry | Status |
 |---|---|---|
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
+| committing | [A whole payment across databases starves behind lockers](bug-a-whole-payment-starves-behind-lockers.md) | open |
 | committing | [Locks missed rows, and waits for them failed](bug-locks-missed-rows-and-waits-failed.md) | open |
 | committing | [Readers that write elsewhere halve a writer's commits](bug-readers-halve-a-writers-commits.md) | open |
 | committing | [Two single objects still stop databases that could do without them](bug-two-single-objects-still-stop-databases.md) | open |
@@ -244,7 +245,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A sealer acted on the only copy of a decision](bug-a-sealer-acted-on-one-copy.md) | fixed |
 | committing | [A stall of 0.7 s refused payments that were sent whole](bug-a-short-stall-refused-payments.md) | fixed |
 | committing | [When a paused node came back, its busiest database's backlog stalled bystanders for over a second](bug-a-stand-in-coordinated-a-busy-database.md) | fixed |
-| committing | [A whole payment across databases starved behind lockers](bug-a-whole-payment-starves-behind-lockers.md) | fixed |
 | committing | [An upgrade failed the open transactions of workers](bug-an-upgrade-failed-open-workers.md) | fixed |
 | committing | [An answer matched no group, and its node panicked](bug-answer-matched-no-group.md) | fixed |
 | committing | [clock_timestamp() conflicted with itself](bug-clock-timestamp-conflicted-with-itself.md) | fixed |

@@ -11,8 +11,6 @@ pub const LOCK_PATIENCE: Duration = Duration::from_secs(4);
 /// How long other locks may be kept waiting for slow work. Giving up at once would cost more than it saves,
 /// since most such work is over by then.
 pub const GRACE: Duration = Duration::from_millis(30);
-/// A rehearsal with this grace takes [firm passes](crate::shard::row_locks), which may keep others waiting for so long.
-pub const FIRM_GRACE: Duration = Duration::from_secs(20);
 
 /// What a lock's holder tells those who wait for it while they hold other locks.
 ///

@@ -24,7 +24,6 @@ use crate::{
     rpc::{
         message::{Reply, Request},
         peers::Peers,
-        place::FIRM_GRACE,
         plan::Part,
         refusal::{Cause, Refusal},
     },
@@ -97,8 +96,7 @@ impl LockWaits {
             shard.tip(now).map_err(|_| Cause::QueueMoved)?;
             for &(other, since) in &blockers {
                 // A merchant's rows must not be out for as long as it takes to replace some other node.
-                let term = if other.is_firm { FIRM_GRACE } else { PASS_TERM };
-                if other.node.map_or(now - since >= term, |node| self.peers.is_silent(node)) {
+                if other.node.map_or(now - since >= PASS_TERM, |node| self.peers.is_silent(node)) {
                     holder.oust(other, wanted.target);
                 }
             }
@@ -110,18 +108,6 @@ impl LockWaits {
                 |(it, _): &(Claimant, _)| Party { process: it.process, transaction: Some(it.transaction.0) };
             let wait = LockWait { waiter, lock: lock.clone(), blockers: holding.map(party).collect(), since };
             waiting.show(wait.clone());
-            // A pass gives way at once, or each cycle through it would stop the row's whole queue for a second.
-            if blockers.iter().any(|&(other, since)| other.is_firm && now - since >= PASS_TERM) {
-                let all = tokio::select! {
-                    biased;
-                    () = granted.notified() => continue,
-                    all = self.on_all_nodes(PASS_TERM / 2) => all,
-                };
-                for firm in blockers.iter().filter(|it| it.0.is_firm && party(it).may_wait_for(waiter, &all))
-                {
-                    holder.oust(firm.0, wanted.target);
-                }
-            }
             // A cycle that only the order of a queue closes is undone before any of its members gives up.
             if waited >= DEADLOCK_TIMEOUT / 4 && holder.is_only_behind_waiters(wanted.target) {
                 let all = tokio::select! {

@@ -17,7 +17,7 @@ use protocol::Tip;
 
 use super::{
     lock::Guard,
-    passing::{Passing, may_pass_a_lock},
+    passing::may_pass_a_lock,
     run::{Change, Effort, Ran, Runner},
     state::Shard,
     uploads::Uploads,
@@ -88,13 +88,6 @@ impl Job {
 
     fn explain(&self, refusal: Refusal) -> Refusal {
         if self.effort.passing.is_some() { refusal.after_a_wait() } else { refusal }
-    }
-
-    /// Has its rehearsal take a firm pass on each of its rows.
-    pub fn insist(&mut self, host: &Host, shard: &Shard) {
-        if !self.part.keeps_locks(self.goal) {
-            self.effort.passing = Some(Box::new(Passing::firm(host, shard, &self.part)));
-        }
     }
 
     fn lock_wait(&self, wait: Wait) -> Wait {

@@ -22,12 +22,7 @@ use crate::rpc::{
 
 pub fn claimant(part: &Part, goal: Goal) -> Claimant {
     let node = part.claim.filter(|_| part.keeps_locks(goal)).map(|claim| claim.node);
-    Claimant {
-        transaction: part.interactive.unwrap_or(Token(0)),
-        process: part.terms.process,
-        node,
-        is_firm: false,
-    }
+    Claimant { transaction: part.interactive.unwrap_or(Token(0)), process: part.terms.process, node }
 }
 
 pub fn locking(shard: &Shard, part: &Part, goal: Goal, passing: Option<&Passing>) -> Locking {
@@ -39,8 +34,7 @@ pub fn locking(shard: &Shard, part: &Part, goal: Goal, passing: Option<&Passing>
     let locks = shard
         .row_locks
         .get()
-        .filter(|locks| passing.is_some_and(|it| it.by.is_firm) || locks.has_others_than(part.interactive))
-        .filter(|_| part.terms.as_of.is_none());
+        .filter(|locks| locks.has_others_than(part.interactive) && part.terms.as_of.is_none());
     let is_taken = locks.cloned().map(|locks| {
         let by = passing.map_or_else(|| claimant(part, goal), |passing| passing.by);
         // A worker that skips those too finds a free job in a settled version, and need not wait for the tip to settle.
@@ -66,11 +60,7 @@ pub fn may_pass_a_lock(shard: &Shard, part: &Part, footprint: &Footprint) -> boo
     })
 }
 
-/// After so many, the rows that it has waited for may keep being taken again while it waits for the next.
-const WAITS_BEFORE_FIRM: u32 = 2;
-
 pub struct Passing {
-    waits: u32,
     by: Claimant,
     passes: Arc<Holder>,
     /// With whether stored code might catch its error.
@@ -88,24 +78,9 @@ impl Passing {
         Self {
             by: Claimant { transaction, ..claimant(part, Goal::Commit) },
             passes,
-            waits: 0,
             in_the_way: None,
             refused: Vec::new(),
             failure: None,
-        }
-    }
-
-    pub fn firm(host: &Host, shard: &Shard, part: &Part) -> Self {
-        let mut passing = Self::new(host, shard, part);
-        passing.by.is_firm = true;
-        passing
-    }
-
-    /// If it is firm, takes passes on what a run has wanted, in order, up to the first that it must wait for.
-    pub fn secure(&self, shard: &Shard, footprint: &Footprint) {
-        if let Some(locks) = shard.row_locks.get().filter(|_| self.by.is_firm && self.failure.is_none()) {
-            let wanted = footprint.locks().filter(|it| it.if_locked != IfLocked::Skip);
-            wanted.take_while(|it| locks.grant_if_free(self.by, it)).for_each(drop);
         }
     }
 
@@ -116,11 +91,7 @@ impl Passing {
     }
 
     pub async fn wait(&mut self, waits: &LockWaits, shard: &Shard, part: &Part) -> Result<(), Refusal> {
-        self.waits += 1;
-        if self.waits > WAITS_BEFORE_FIRM && !self.by.is_firm {
-            self.by.is_firm = true;
-            self.leave();
-        } else if let Some((wanted, may_catch)) = self.in_the_way.take()
+        if let Some((wanted, may_catch)) = self.in_the_way.take()
             && let Asked::Queued(granted) = self.passes.ask(self.by, &wanted, LAST_STEP)
             && let Err(error) = waits.wait(shard, part, &self.passes, &wanted, &granted).await?
         {

@@ -4,7 +4,7 @@
 //! alone, and losing one costs its holder a 40001.
 //!
 //! A transaction that ends with the run at hand holds nothing. If it has to wait, it is given a *pass*, which keeps the
-//! next holder out while it runs again. One that keeps losing its rows so is given *firm* passes on all of them.
+//! next holder out while it runs again.
 //!
 //! A row that SKIP LOCKED has taken and ROLLBACK TO has *given back* keeps nobody waiting, but other workers go on skipping it.
 //! COMMIT compares that answer too, so if one of them did the job, the giver would fail after it had done its next one.
@@ -43,8 +43,6 @@ pub struct Claimant {
     pub process: u32,
     /// Its session's. `None` if it wants only passes.
     pub node: Option<IncarnationId>,
-    /// Its passes last until it has those of its other shards too.
-    pub is_firm: bool,
 }
 
 #[derive(Clone)]
@@ -207,17 +205,6 @@ impl RowLocks {
             !is_held(queue, by, mode)
                 && obstacles(queue, place, &Entry::new(by, wanted, LAST_STEP), target).next().is_some()
         })
-    }
-
-    /// Gives a pass, unless that would have to wait.
-    pub fn grant_if_free(&self, by: Claimant, wanted @ &Wanted { target, mode, .. }: &Wanted) -> bool {
-        let State { queues, holders, .. } = &mut *self.state.lock();
-        let (queue, entry) = (queues.entry(target).or_default(), Entry::new(by, wanted, LAST_STEP));
-        if !is_held(queue, by, mode) && obstacles(queue, 0, &entry, target).next().is_none() {
-            queue.push(entry);
-            holders.entry(by.transaction).or_default().1.push((target, LAST_STEP));
-        }
-        is_held(queue, by, mode)
     }
 
     pub fn holder(&self, transaction: Token) -> Option<Arc<Holder>> {

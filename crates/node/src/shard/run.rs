@@ -390,7 +390,6 @@ impl Runner {
     ) -> Result<Ran, Refusal> {
         let stop = match performed {
             Ok(mut ran) => {
-                effort.passing.iter().for_each(|passing| passing.secure(shard, &ran.footprint));
                 if let Some(first) = ran.first_lock.take().filter(|_| !part.keeps_locks(goal)) {
                     // It has lost what it held here. To wait for that again would be out of its order, and could deadlock.
                     let holds_nothing = || shard.row_locks_of(part).is_none_or(|holder| holder.count() == 0);

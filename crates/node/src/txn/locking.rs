@@ -13,9 +13,6 @@
 //!
 //! Two transactions can lead in opposite orders, and each then holds the lock that the other needs. So leaders that are
 //! about as slow go in the usual order. Otherwise the first to give up lets the other through, and waits longer next time.
-//!
-//! **Locked rows** are waited for in a rehearsal too. If others keep taking them in between, the transaction *insists*: its
-//! parts rehearse in the client's order, and each keeps its rows while the rest get theirs.
 
 use std::{cmp::Reverse, pin::pin, sync::Arc, time::Duration};
 
@@ -31,7 +28,7 @@ use crate::{
         deadline::Deadline,
         message::{Bid, Notice, Reply, Task},
         peers::Peers,
-        place::{FIRM_GRACE, GRACE, Place, Rank, Wait, Waiter},
+        place::{GRACE, Place, Rank, Wait, Waiter},
         plan::{Heat, Part, Plan, Results, Token},
         refusal::{Cause, Need, Refusal},
     },
@@ -45,8 +42,6 @@ const ATTEMPTS: usize = 64;
 const ORDERLY_ATTEMPTS: usize = 4;
 /// A leader gets more time after each of so many overruns, so that it outwaits a rival that has had fewer.
 const COUNTED_OVERRUNS: u32 = 2;
-/// A transaction that has met locked rows insists once a rehearsal has been in vain, and it has taken this long.
-const INSISTS_AFTER: Duration = Duration::from_millis(500);
 /// Each lock is chosen from so many parts. A transaction may have thousands.
 const RECONSIDERED: usize = 16;
 
@@ -182,7 +177,7 @@ impl Locking {
         cancel: &Cancel,
         behind_rows: &mut Option<Arc<()>>,
     ) -> Result<Locks<'_>, Refusal> {
-        let (began, mut has_rehearsed) = (self.host.now(), false);
+        let mut has_rehearsed = false;
         for attempt in 1..=ATTEMPTS {
             plan.parts.iter().try_for_each(|part| self.router.spare_suspect(&part.shard))?;
             if let Some(part) = plan.parts.iter().find(|part| self.is_unreachable(&part.shard)) {
@@ -191,9 +186,7 @@ impl Locking {
             let (first_token, renewed_at) = (self.host.random(), self.host.now());
             let (held, rehearsed) = (Vec::with_capacity(plan.parts.len()), Vec::new());
             let mut locks = Locks { locking: self, held, rehearsed, used: false, first_token, renewed_at };
-            if has_rehearsed && behind_rows.is_some() && self.host.now() - began >= INSISTS_AFTER {
-                Box::pin(self.insist(plan, progress, &mut locks, cancel)).await?;
-            } else if progress.iter().any(|part| part.must_rehearse) {
+            if progress.iter().any(|part| part.must_rehearse) {
                 let wait = self.wait(Waiter::First, deadline, progress);
                 Box::pin(self.rehearse(plan, progress, wait, &mut locks, cancel)).await?;
                 // We may have stood in for an owner that is back. From here, its whole backlog would hold a busy
@@ -267,22 +260,6 @@ impl Locking {
             let Reply::Rehearsed(took) = reply else { return Err(Refusal::unexpected(reply)) };
             (progress[index].took, progress[index].must_rehearse) = (took, false);
             locks.rehearsed.push((node, locks.token(index)));
-        }
-        Ok(())
-    }
-
-    async fn insist(
-        &self,
-        plan: &Plan,
-        progress: &mut [Progress],
-        locks: &mut Locks<'_>,
-        cancel: &Cancel,
-    ) -> Result<(), Refusal> {
-        let wait = Wait { grace: FIRM_GRACE, ..Wait::new(Waiter::First).to_finish() };
-        progress.iter_mut().for_each(|part| part.must_rehearse = false);
-        for index in 0..progress.len() {
-            progress[index].must_rehearse = true;
-            self.rehearse(plan, progress, wait, locks, cancel).await?;
         }
         Ok(())
     }

@@ -20,7 +20,7 @@ use crate::{
     rpc::{
         message::{Bid, Notice, Reply, Vote},
         peers::Peers,
-        place::{FIRM_GRACE, Place, Rank},
+        place::{Place, Rank},
         plan::{Goal, Results, Token},
         refusal::{Cause, Need, Refusal},
     },
@@ -93,9 +93,6 @@ impl Participant {
             self.host.timeout(bid.wait.patience, earlier.wait()).await.ok_or(Cause::LockBusy)?;
         }
         let (_admitted, mut job) = (self.admit(&bid).await?, Job::to_prepare(&bid.part, bid.goal));
-        if bid.wait.grace == FIRM_GRACE {
-            job.insist(&self.host, shard);
-        }
         let took = self.locker.rehearse(shard, &mut job, bid.wait.after(self.host.now() - began)).await?;
         self.holds.keep_rehearsal(bid.hold, bid.coordinator, job, self.host.now());
         Ok(Reply::Rehearsed(took))
