@@ -10,8 +10,9 @@ It expects those rows to change: the feed between its two watermarks puts them r
 No rule could keep them one: it would come before the chunk's writer in the serial order, and after it in the feed. A real READ COMMITTED would take the guarantee from every client that keeps the default level.
 
 We first went by its `application_name`. An independent test, run by a model, showed that any session of that name then lost its row locks, and paid one job twice.
-Now it takes the whole pattern: the session has inserted `('X-open', 'snapshot-window-open', ...)`, its reads hold no lock, and its first write inserts the matching close or deletes that row.
-A later write in that transaction gets 0A000, so a row's value cannot weaken a payment. It costs each write a look at its first argument.
+We then went by its statements alone, and another such test spent one balance twice with a ledger's row that looked like a watermark.
+Now it takes both the name and the whole pattern: the session has inserted `('X-open', 'snapshot-window-open', ...)`, its reads hold no lock, and its first write inserts the matching close or deletes that row.
+A later write in that transaction gets 0A000. It costs each write a look at its first argument.
 
 With Debezium 3.7.1 and a writer in every chunk, 10 of 1,000 rows arrived before, and all arrive now, with either kind of watermark.
 

@@ -55,7 +55,10 @@ impl<B: Backend> Session<'_, B> {
 
     /// Appends to the statements that go with the commit.
     pub(super) fn add_late_settings(&mut self, statements: &mut Vec<Routed>) {
-        let ((_, elapsed), is_read_only) = (self.start_time(), self.has_read_only_mode());
+        // COMMIT releases the savepoints, and a mode ends with the one that it was set under.
+        let modes = self.block.savepoint.as_ref().map_or(self.block.modes, |it| it.outermost_modes());
+        let is_read_only = modes.read_only.unwrap_or(self.settings.at_start().read_only);
+        let (_, elapsed) = self.start_time();
         let current = &self.settings.current;
         let is_outdated = |then: &&Written| {
             self.block.may_have_deferred

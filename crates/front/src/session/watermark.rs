@@ -11,6 +11,9 @@ use values::{Result, SqlError};
 use super::Session;
 use crate::{Backend, Transaction};
 
+/// The statements alone would not do, since an application's users may choose its values.
+const DEBEZIUM: &str = "Debezium General";
+
 /// The window that it signals, if it inserts a row such as `('7-open', 'snapshot-window-open', ...)`.
 fn signalled<'s>(statement: &'s Statement, edge: &[u8]) -> Option<&'s [u8]> {
     let mut arguments = statement.arguments.iter().map(|it| it.bytes);
@@ -33,7 +36,9 @@ impl<B: Backend> Session<'_, B> {
                 "a write after a snapshot's closing watermark",
                 "Commit first.",
             ));
-        } else if let Some(window) = signalled(write, b"-open") {
+        } else if let Some(window) = signalled(write, b"-open")
+            && self.settings.current.application_name() == DEBEZIUM
+        {
             self.replication.window = Some(blake3::hash(window));
         } else if let Some(open) = self.replication.window
             && signalled(write, b"-close")

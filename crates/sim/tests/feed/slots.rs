@@ -330,7 +330,7 @@ fn only_debeziums_watermark_commits_after_its_chunk_has_changed() {
             (OPEN, &["SELECT FROM signals FOR UPDATE", CLOSE], Some("40001")),
             (OTHER, &[CLOSE], Some("40001")),
         ] {
-            for application in ["ledger", "Debezium General"] {
+            for (application, refusal) in [("ledger", Some("40001")), ("Debezium General", refusal)] {
                 let mut client = cluster.log_in_to(0, "shop").await.unwrap();
                 let name = format!("SET application_name = '{application}'");
                 for sql in [&name, "BEGIN", before, "COMMIT", "BEGIN; SELECT * FROM balance"] {
@@ -351,7 +351,7 @@ fn only_debeziums_watermark_commits_after_its_chunk_has_changed() {
                 client.query("ROLLBACK").await.unwrap();
             }
         }
-        assert_eq!(ask(cluster, "SELECT count(*) FROM shop.signals WHERE kind LIKE '%close'").await, "2");
+        assert_eq!(ask(cluster, "SELECT count(*) FROM shop.signals WHERE kind LIKE '%close'").await, "1");
     });
 }
 

@@ -74,3 +74,10 @@ CALL p(2)
 SELECT pg_advisory_lock(1)
 CALL p(3)
 TABLE t ORDER BY 1
+
+## READ ONLY ends with its savepoint, before deferred triggers fire (connected to it)
+CREATE TABLE bills (id int); CREATE TABLE seen (id int)
+CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO seen VALUES (NEW.id); RETURN NULL; END'
+CREATE CONSTRAINT TRIGGER note AFTER INSERT ON bills INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()
+BEGIN; INSERT INTO bills VALUES (1); SAVEPOINT inner_work; SET TRANSACTION READ ONLY; COMMIT
+TABLE seen
