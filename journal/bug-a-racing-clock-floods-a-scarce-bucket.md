@@ -1,13 +1,29 @@
 # A racing clock floods a scarce bucket
 
-Kind: bug. Area: bucket. Status: open.
+Kind: bug. Area: bucket. Status: fixed.
 
-Found by the simulator, in seed 5956 of `storm_of_errands`. The other 6,399 pass.
+Found by the simulator, in seed 5956 of `storm_of_errands`.
 
-**How it shows.** The bucket serves about 100 requests a second to four nodes. For ten seconds, the sequencer's clock runs 15 times too fast. A payment at a healthy node is then refused for over 20 s.
+**How it showed.** The bucket serves about 100 requests a second to four nodes. For ten seconds, the sequencer's clock runs 15 times too fast. A payment at a healthy node is then refused for over 20 s.
 
-**Cause.** Flow control counts by the node's own clock, so that node repeats its requests 15 times too soon. It took four fifths of all that the bucket served, and the queue lasted until five seconds after the fault. Payments went on four seconds after that.
+**Cause.** We first blamed repeats, but three quarters of that node's requests were the watchdog's *trials*. They pass no window, each is a PUT and a DELETE, and the bucket serves them even after they are given up.
+By a racing clock every request has stalled, so the trials never ended, and kept the bucket's queue at its limit of 5 s.
 
-**What is left to try.** No fix has been tried, and we do not know whether a3d88760 has it. A node could notice that its clock outruns the bucket's dates, and slow its repeats by as much.
+**Fix.**
 
-**Test.** `known_bug_a_racing_clock_floods_a_scarce_bucket` runs that seed, which `long_storm::storm_of_errands` leaves out until this is fixed. Any change to a node deals it anew. It then needs a story that steers into the fault, and the sweep gets its seed back.
+- Once eight trials have been given up, the next waits until some later request is answered. That needs no clock.
+- The watchdog stretches its times by how far the node's clock outruns the dates of its heartbeats.
+
+| With 30 s of racing, on three nodes | Requests a second | Seeds that fail |
+|---|---|---|
+| Before | 100 | 30 of 30 |
+| The bound on trials alone, which shortens the queue to about 1 s | 100 | 39 of 40 |
+| The same, and from here on with a copy of each batch | 150 | 9 of 24 |
+| Both | 150 | None of 24 |
+| Both | 100 | **14 of 24** |
+| Both, and observers rest after a trial that they lose. Not kept | 100 | 14 of 24 |
+
+At 100, a heartbeat's own wait for the bucket hid most of the clock's speed. That wait now counts, and ten seeds of ten pass.
+The node's heartbeats, listings and batches still come 15 times too often.
+
+**Tests.** The story `a_clock_races_over_a_scarce_bucket`, at 150, `a_racing_clock_does_not_flood_a_bucket_of_100_requests_a_second`, and `trials_do_not_pile_up_in_the_buckets_queue`.

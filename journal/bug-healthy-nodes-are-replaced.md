@@ -14,9 +14,16 @@ We traced all five cases in 900 more seeds of `storm_of_lasting_faults`. Each ha
 
 **Tried.** Without the rule that the higher id of a pair stays, neither convicts the other. Payments between the two then stopped for over 20 s in 3 of 20 seeds of `the_one_link_of_a_pair_is_slow`, which is worse than a takeover. It is not kept.
 
-**Left to try.** Let a cordoned third node say which of the pair is slow for it too. Until these are mended, storms cannot fail on the count.
+**Fixed.** If two observers have found a node late within the last 15 s, it loses the tie in a pair, though one of them has gone since.
+The story is `a_trio_with_slow_links_loses_a_node`. A longer form of it failed 13 seeds of 40 before, and 2 after.
+
+**Still open,** so storms cannot fail on the count:
+
+- In those two seeds the slow node passed its probation, which allows a round trip of 1.5 s, and won the next tie under its new id. Probation could use the limit at which observers find a node late.
+- If the third node went before the links became slow, nothing shows whose fault they are.
+- One key that hangs for everyone looks the same as one that hangs only for its writer, who must be replaced. An observer may not write that key.
 
 One more cause turned up in `a_storm_is_fed`. A session stopped polling its read of the feed while it waited for something else, and that read was in the middle of a GET. The watchdog saw a request that had stalled for 23 s, the observers did better, and the node was replaced twice.
-Any future that is kept and not polled can do the same, since the watchdog cannot tell a request that has no answer from one whose answer nobody has taken.
+Any future that was kept and not polled could do the same. A request no longer counts once its caller is 2.5 s late in looking at it: `a_request_whose_answer_nobody_takes_has_not_stalled`.
 
 **Test.** `known_bug_a_healthy_node_is_replaced`, in `sim/tests/stalls.rs`, sweeps until it finds one.

@@ -136,3 +136,33 @@ With all of these:
 
 **The entry stays open.** The real runs that missed had 80 connections for each node, so the first cause was not theirs, and they have not been repeated at that size.
 In `slow`, takeovers of over 4 s are still refused, when a large segment lies on the slow server.
+
+## Work that nobody waited for filled the slow server
+
+Two of five more seeds of `--rounds twice,slow` never caught up. A temporary line logged every request. In both, two of the three logs lay on the slow server, which carries 400 kB/s.
+
+| Seconds after the kill, in seed 0 | What filled that server | A commit there, against 53 ms elsewhere |
+|---|---|---|
+| 0 to 20 | Segments, manifests and pages that takeovers needed | 110 to 140 ms |
+| 20 to 75 | Fetching ahead, at 120 to 200 kB/s and with half as many copies again | 140 to 160 ms |
+| From 75 | That, and snapshots | 230 to 240 ms |
+
+The load's pool keeps up only while a transaction takes under 150 ms. The windows had closed as far as they go, but one transfer from each node is enough to keep that server full.
+So after a piece or a snapshot that was late, no more are begun for four times its overrun, and at most 15 s: `bucket/src/rest.rs`. Snapshots that free memory or were asked for do not wait. Nothing that is fetched ahead is hedged.
+It costs slower warming and later snapshots while the bucket is slow, and nothing on a transaction's path.
+
+| Rest after pieces, and after snapshots | Longest outage in `slow` (s) | Given up, in all |
+|---|---|---|
+| None, seeds 0 to 4 | **46.5**, 16.1, 24.3, 13.3, **42.8** | 21,011 |
+| 4 and 4, ten seeds | 10.4 to 28.4, and **40.5, 42.7** | 8,996 |
+| 8 and 8, eight seeds | 12.6 to 24.3, and **32.0, 32.5, 44.5, 46.1** | 515 |
+| [With a copy of each batch](a-copy-of-each-batch.md), seeds 0 to 5: none | **40.8, 93.9, 70.9, 82.5, 49.4**, 24.1 | 103,176 |
+| The same, 8 and none | 21.0, **44.6, 33.9, 40.6, 40.2, 36.9** | 16,931 |
+| The same, 4 and 4, which is kept | **35.3**, 26.8, 27.2, **32.9**, 22.9, 22.3 | 2,277 |
+
+On two seeds, it did not help also to stop fetching ahead while reads are rationed, or to make snapshots at a quarter of `snapshot_bytes`.
+
+**Two seeds of six still miss.** A log's copies lie on its own server, and by our estimate two logs with their copies need more than that server carries. Left to try: a log that leaves a server which is only full.
+And a transaction that is refused in the first 12 s still waits twice. The test is `known_bug_the_month_end_restarts_on_a_partly_slow_bucket`.
+
+Two more runs at the full size, on 32 and on 16 nodes, ended while the data was being loaded. The machine's load average was over 250 on 32 cores, and the loader gave up after refusals for "a change of owner".

@@ -13,6 +13,7 @@ pub mod envelope;
 mod flow;
 pub mod format;
 mod probe;
+mod rest;
 mod retry;
 mod sounding;
 mod stall;
@@ -25,6 +26,7 @@ pub use flow::{Allowance, Class, ClassReport, LONGEST_WAIT, Limit, Report};
 pub use format::FORMAT_KEY;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+pub use rest::Rest;
 pub use stall::{Likeness, NARROWEST_LINK, Unanswered};
 
 /// The most keys that S3 lists, or deletes, in one request.

@@ -97,7 +97,7 @@ impl Bucket {
             let (sent, reply) = tokio::select! {
                 biased;
                 ended = first_to_end(&mut attempts) => ended,
-                connection = self.next_attempt(flight, pending) => {
+                connection = self.next_attempt(flight, pending, awaited.as_ref()) => {
                     if pending == MOST_ATTEMPTS {
                         // The oldest attempt is kept, or a request that is merely slow would never finish.
                         attempts.remove(1);
@@ -127,17 +127,27 @@ impl Bucket {
     }
 
     /// Waits until the scheduler allows another attempt.
-    async fn next_attempt(&self, flight: &mut Flight, pending: usize) -> Connection {
+    async fn next_attempt(
+        &self,
+        flight: &mut Flight,
+        pending: usize,
+        awaited: Option<&Awaited>,
+    ) -> Connection {
+        let sleep_until = async |due| {
+            awaited.inspect(|it| it.expect_review(Some(due)));
+            self.host.sleep_until(due).await;
+            awaited.inspect(|it| it.expect_review(None));
+        };
         loop {
             // The estimate moves while we sleep, so we ask for it again after each sleep.
             let overdue_at = flight.last_sent + self.scheduler.state().timing.overdue_after(&flight.request);
             let (due, now) = (flight.retry_at.unwrap_or(overdue_at), self.host.now());
             if now < due {
-                self.host.sleep_until(due).await;
+                sleep_until(due).await;
             } else if self.scheduler.change(|state| state.review(flight, pending, now)) {
                 return self.scheduler.acquire(flight.request, true).await.0;
             } else {
-                self.host.sleep(self.host.jitter(self.round_trip() / 2)).await;
+                sleep_until(now + self.host.jitter(self.round_trip() / 2)).await;
             }
         }
     }

@@ -2,11 +2,14 @@
 //!
 //! A *trial* is a harmless request like one that has stalled: the same read, or a write beside the same key.
 //! Any node can send one, given the request's [`Likeness`], so a peer can find out whether it would do better.
+//!
+//! Trials pass no window, and the bucket still serves one that has been given up. So once a few have been, the next waits
+//! until some later request is answered. That keeps them from adding to a queue, however fast our clock runs.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use host::Instant;
+use host::{Instant, POLL_EVERY};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +21,8 @@ use crate::{
 /// In bytes a second. We cannot see a transfer move, so it is not stalled while a link like this would explain it.
 pub const NARROWEST_LINK: f64 = 64e3;
 const LARGEST_TRIAL: usize = 8 << 20;
+/// No trial is sent while so many that were given up may still be in the bucket's queue.
+const MOST_GIVEN_UP: usize = 8;
 
 /// A request without its content.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,6 +75,14 @@ pub struct Unanswered {
     sent_at: Instant,
     has_failed: bool,
     is_repeated: bool,
+    /// When its caller will next look at it. One that keeps it and never looks has not taken its answer either.
+    reviewed_by: Option<Instant>,
+}
+
+impl Unanswered {
+    fn is_attended(&self, now: Instant) -> bool {
+        self.reviewed_by.is_none_or(|due| now - due < crate::LONGEST_WAIT / 2)
+    }
 }
 
 #[derive(Default)]
@@ -77,9 +90,16 @@ pub(crate) struct Outstanding {
     /// In the order in which they were first sent.
     requests: BTreeMap<u64, Unanswered>,
     serials: u64,
+    /// When each trial was sent that has been given up, unless something that was sent later has been answered.
+    given_up: Vec<Instant>,
 }
 
 impl Outstanding {
+    fn older_than(&self, age: Duration, now: Instant) -> impl Iterator<Item = &Unanswered> + Clone {
+        let old = self.requests.values().take_while(move |it| now - it.sent_at > age);
+        old.filter(move |it| it.is_attended(now))
+    }
+
     /// How long `bytes` would take on the narrowest link. Transfers share a link evenly, so each of the others has
     /// moved at most as much as this one.
     fn slowest_transfer(&self, bytes: usize) -> Duration {
@@ -94,6 +114,10 @@ pub(crate) struct Awaited(Arc<Mutex<Outstanding>>, u64);
 impl Awaited {
     pub fn note_failure(&self) {
         self.0.lock().requests.entry(self.1).and_modify(|request| request.has_failed = true);
+    }
+
+    pub fn expect_review(&self, due: Option<Instant>) {
+        self.0.lock().requests.entry(self.1).and_modify(|request| request.reviewed_by = due);
     }
 
     pub fn note_repeat(&self) {
@@ -117,7 +141,7 @@ impl Bucket {
         }
         let request =
             Likeness { verb: request.verb, key: key.to_owned(), bytes: request.bytes, has_conflicted: false };
-        let Outstanding { requests, serials } = &mut *self.outstanding.lock();
+        let Outstanding { requests, serials, .. } = &mut *self.outstanding.lock();
         *serials += 1;
         requests.insert(
             *serials,
@@ -127,6 +151,7 @@ impl Bucket {
                 sent_at: self.host.now(),
                 has_failed: false,
                 is_repeated: false,
+                reviewed_by: None,
             },
         );
         Some(Awaited(self.outstanding.clone(), *serials))
@@ -143,7 +168,7 @@ impl Bucket {
     /// Of those older than `age`. It counts as large if a narrow link would explain seconds of silence.
     pub(crate) fn oldest_large_transfer(&self, age: Duration) -> Option<Likeness> {
         let (now, outstanding) = (self.host.now(), self.outstanding.lock());
-        let mut old = outstanding.requests.values().take_while(|it| now - it.sent_at > age);
+        let mut old = outstanding.older_than(age, now);
         let oldest = &old.find(|it| it.request.bytes > SMALL_BYTES && !it.has_failed)?.request;
         (outstanding.slowest_transfer(oldest.bytes) > crate::LONGEST_WAIT / 2).then(|| oldest.clone())
     }
@@ -151,7 +176,7 @@ impl Bucket {
     /// Any one of the requests that were first sent more than `age` ago.
     pub fn any_older_than(&self, age: Duration) -> Option<Unanswered> {
         let (now, outstanding) = (self.host.now(), self.outstanding.lock());
-        let mut old = outstanding.requests.values().take_while(|request| now - request.sent_at > age);
+        let mut old = outstanding.older_than(age, now);
         let count = old.clone().count() as u64;
         (count > 0).then(|| old.nth((self.host.random() % count) as usize).cloned())?
     }
@@ -165,7 +190,9 @@ impl Bucket {
         }
         let sounding = self.scheduler.state().timing.sounding(*verb, now);
         let outstanding = self.outstanding.lock();
-        let Some(request) = outstanding.requests.get(&request.serial) else { return Duration::ZERO };
+        let Some(request) = outstanding.requests.get(&request.serial).filter(|it| it.is_attended(now)) else {
+            return Duration::ZERO;
+        };
         let slowest = if request.has_failed { Duration::ZERO } else { outstanding.slowest_transfer(*bytes) };
         // One lost attempt is no stall, so the link's real pace counts only once there has been another.
         let sounded = sounding.filter(|_| request.is_repeated).map_or(slowest, |it| it.explains(*bytes));
@@ -194,7 +221,14 @@ impl Bucket {
         self.host.timeout(crate::LONGEST_WAIT, date).await?
     }
 
-    /// It is sent once, and at once: a retry or a wait in the scheduler would say more about us than about the bucket.
+    fn may_send_trial(&self) -> bool {
+        let (now, answered) = (self.host.now(), self.scheduler.state().newest_answered());
+        let given_up = &mut self.outstanding.lock().given_up;
+        given_up.retain(|&sent| sent > answered && now - sent < 6 * crate::LONGEST_WAIT);
+        given_up.len() < MOST_GIVEN_UP
+    }
+
+    /// It is sent once, and passes the scheduler by: a retry or a wait there would say more about us than about the bucket.
     pub(crate) async fn send_trial(&self, like: &Likeness, limit: Duration) -> Option<Duration> {
         let (Likeness { verb, key, .. }, store) = (like, &self.store);
         let (bytes, began) = (like.bytes.min(LARGEST_TRIAL), self.host.now());
@@ -214,7 +248,26 @@ impl Bucket {
                 Verb::Put | Verb::Delete => store.put(&scratch().key, body()).await,
             }
         };
-        self.host.timeout(limit, request).await?.ok().map(|()| self.host.now() - began)
+        let paced = async {
+            while !self.may_send_trial() {
+                self.host.sleep(POLL_EVERY).await;
+            }
+            let sent = self.host.now();
+            let mut under_way = UnderWay(&self.outstanding, Some(sent));
+            let ended = request.await;
+            under_way.1 = None;
+            ended.inspect(|()| self.outstanding.lock().given_up.retain(|&it| it > sent))
+        };
+        self.host.timeout(limit, paced).await?.ok().map(|()| self.host.now() - began)
+    }
+}
+
+/// When a trial was sent, until it ends. If this is dropped before, the trial has been given up.
+struct UnderWay<'a>(&'a Mutex<Outstanding>, Option<Instant>);
+
+impl Drop for UnderWay<'_> {
+    fn drop(&mut self) {
+        self.0.lock().given_up.extend(self.1);
     }
 }
 

@@ -358,3 +358,34 @@ async fn a_slow_listings_copy_that_fails_is_retried_at_once() {
     bucket.for_class(Class::Takeover).list("slow/", None).await;
     assert!(host.now() - began < millis(4000), "it took {:?}", host.now() - began);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_request_whose_answer_nobody_takes_has_not_stalled() {
+    let (host, bucket, _) = scripted(|_, _| Cue::Answer);
+    let mut kept = Box::pin(bucket.get("key"));
+    assert!(host.timeout(millis(1), &mut kept).await.is_none());
+    host.sleep(millis(500)).await;
+    let suspect = bucket.any_older_than(millis(400)).unwrap();
+    host.sleep(millis(3000)).await;
+    assert_eq!(bucket.stalled_for(&suspect), Duration::ZERO);
+    assert!(bucket.any_older_than(millis(400)).is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn trials_do_not_pile_up_in_the_buckets_queue() {
+    static QUEUED: AtomicU64 = AtomicU64::new(0);
+    let (host, bucket, _) = scripted(|_, host| {
+        let wait = millis(5000).saturating_sub(host.now().0);
+        QUEUED.fetch_add(u64::from(!wait.is_zero()), Relaxed);
+        Cue::Delay(wait)
+    });
+    let trial = bucket::Likeness::of_listing("nodes/");
+    host.sleep(millis(1)).await;
+    for _ in 0..100 {
+        assert_eq!(bucket.time(&trial, millis(40)).await, None);
+    }
+    assert_eq!(QUEUED.load(Relaxed), 8);
+    host.sleep(millis(1000)).await;
+    bucket.get("key").await;
+    assert!(bucket.time(&trial, millis(200)).await.is_some());
+}

@@ -26,6 +26,7 @@ use std::{
     time::Duration,
 };
 
+use bucket::Rest;
 use futures::{StreamExt, stream::FuturesUnordered};
 use host::{Instant, Map, TICK};
 use parking_lot::Mutex;
@@ -74,6 +75,7 @@ pub struct Prefetcher {
     /// Bytes in flight are held in memory, so the window grows no further than this.
     widest_window: usize,
     state: Mutex<State>,
+    rest: Rest,
 }
 
 #[derive(Default)]
@@ -127,7 +129,11 @@ struct Piece {
 
 impl Prefetcher {
     pub fn new(widest_window: usize) -> Self {
-        Self { widest_window: widest_window.max(FIRST_WINDOW_BYTES), state: Mutex::default() }
+        Self {
+            widest_window: widest_window.max(FIRST_WINDOW_BYTES),
+            state: Mutex::default(),
+            rest: Rest::default(),
+        }
     }
 
     /// Records how long a transaction waited for a small read, time in the scheduler's queue included.
@@ -236,14 +242,17 @@ fn is_link_busy(store: &PageStore) -> bool {
     let is_stuck = late.is_some_and(|it| it.request.is_listing() || store.bucket.stalled_for(&it) > longest);
     let is_wanted = store.bucket.are_takeovers_queueing();
     let state = store.prefetcher.state.lock();
-    is_stuck || is_wanted || (state.is_queueing(now) && state.is_opening(now))
+    is_stuck
+        || is_wanted
+        || store.prefetcher.rest.lasts(now)
+        || (state.is_queueing(now) && state.is_opening(now))
 }
 
 /// Keeps a window of bytes in flight, until no database is waiting.
 async fn run(store: Arc<PageStore>) {
     let (prefetcher, host) = (&store.prefetcher, &store.host);
     let (mut queue, mut window, mut is_busy) = (Queue::default(), FIRST_WINDOW_BYTES, true);
-    let late = &AtomicUsize::new(0);
+    let (late, rest) = (&AtomicUsize::new(0), &prefetcher.rest);
     let (mut in_flight, mut bytes_in_flight) = (FuturesUnordered::new(), 0);
     // A piece counts as late from when it is due. If one of the bucket's servers is slow, its pieces do not end,
     // and those that do would widen the window until it had all of that server's time.
@@ -254,7 +263,8 @@ async fn run(store: Arc<PageStore>) {
         let is_late = host.timeout(allowed, &mut fetch).await.is_none();
         if is_late {
             late.fetch_add(1, Relaxed);
-            let _ = fetch.await;
+            let (due, _) = (host.now(), fetch.await);
+            rest.note_end(due, host.now());
             late.fetch_sub(1, Relaxed);
         }
         (bytes, is_late)

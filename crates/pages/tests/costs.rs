@@ -166,6 +166,16 @@ async fn next_to_nothing_is_fetched_ahead_while_transactions_queue_for_the_link(
     assert!(node.stats().bucket_bytes_read < get * (17 << 10) + (64 << 10));
 }
 
+/// Each piece is late by a quarter of a second, so a second's rest follows it.
+#[tokio::test(start_paused = true)]
+async fn fetching_ahead_leaves_a_slow_server_alone_for_most_of_the_time() {
+    let world = World::on(World::new(1, Tuning::default()).host, 8 * ROUND_TRIP, Tuning::default());
+    world.load(0, 100_000).await;
+    let _owner = world.open(&world.node(256 * MIB), 2).await.unwrap();
+    let Cost { get, .. } = world.cost(world.host.sleep(Duration::from_secs(60))).await.1;
+    assert!((10..45).contains(&get), "{get}");
+}
+
 /// Our own reads are prompt, but what we fetch ahead takes connections and bytes that those takeovers need.
 #[tokio::test(start_paused = true)]
 async fn nothing_is_fetched_ahead_while_takeovers_queue_at_other_nodes() {

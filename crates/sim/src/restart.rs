@@ -93,6 +93,10 @@ impl Timeline {
         self.0.iter().flat_map(|(_, lines)| lines).map(|line| line.given_up).sum()
     }
 
+    pub fn longest_outage(&self) -> Duration {
+        self.0.iter().flat_map(|(_, lines)| lines).map(|line| line.longest_outage).max().unwrap_or_default()
+    }
+
     /// By when every database had answered after a kill, in the slowest round.
     pub fn all_answered_by(&self) -> Duration {
         self.0.iter().map(|(_, lines)| all_answered_by(lines)).max().unwrap_or_default()

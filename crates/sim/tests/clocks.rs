@@ -79,3 +79,23 @@ fn transactions_have_numbers_of_their_own_while_the_buckets_clock_is_stopped() {
         })
     });
 }
+
+#[test]
+fn a_racing_clock_does_not_flood_a_bucket_of_100_requests_a_second() {
+    const STORY: &str = "a_clock_races_over_a_scarce_bucket";
+    holds(STORY, |cluster| {
+        Box::pin(async move {
+            let squeeze = async {
+                loop {
+                    cluster.sleep(SECOND / 2).await;
+                    cluster.bucket.limit_rate(100);
+                }
+            };
+            tokio::select! {
+                biased;
+                played = (Story::named(STORY).unwrap().play)(cluster) => played,
+                never = squeeze => never,
+            }
+        })
+    });
+}

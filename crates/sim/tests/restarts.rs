@@ -78,6 +78,17 @@ fn the_month_end_gives_nothing_up_when_every_node_restarts_twice() {
     }
 }
 
+#[test]
+#[ignore = "each seed takes two minutes"]
+#[should_panic(expected = "a database was out for over 30 s")]
+fn known_bug_the_month_end_restarts_on_a_partly_slow_bucket() {
+    for seed in 0..30 {
+        let restart = Restart::parse_from(format!("restart --rounds twice,slow --seed {seed}").split(' '));
+        let timeline = restart.run().unwrap();
+        assert!(timeline.longest_outage() <= 30 * SECOND, "a database was out for over 30 s:\n{timeline}");
+    }
+}
+
 /// One query in four is for a database that is still closed, and the link opens about 40 of those a second. If the
 /// whole pool stood in that queue, each would wait 6 s, and be refused after 4. Single runs vary much, so we count
 /// over ten. About 420 are then refused in each without pacing, and 180 with it.

@@ -130,6 +130,10 @@ impl Repeats {
         }
     }
 
+    pub fn newest_answered(&self) -> Instant {
+        self.evidence.iter().map(|sizes| sizes[0].newest_sent).max().unwrap_or_default()
+    }
+
     pub fn note_repeat(&self, flight: &mut Flight) {
         flight.was_repeated_among_answers = self.listing_sent > flight.first_sent;
     }

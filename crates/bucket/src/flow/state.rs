@@ -190,6 +190,11 @@ impl State {
         self.rate.is_full(now)
     }
 
+    /// When the newest of the attempts that have been answered was sent.
+    pub fn newest_answered(&self) -> Instant {
+        self.repeats.newest_answered()
+    }
+
     pub fn refuses_hedges(&self) -> bool {
         self.refused_hedges.0 >= REFUSED_HEDGES
     }
@@ -268,7 +273,8 @@ impl State {
         let Windows { requests, bytes } = &self.admission.windows[*path as usize];
         let bytes = &bytes[request.kind().direction as usize];
         let has_room = !requests.is_congested() && !bytes.is_congested();
-        let is_awaited = !request.is_transfer() || request.class < Class::Bulk;
+        let is_read_ahead = request.class == Class::Background && request.bytes > 0;
+        let is_awaited = !request.is_transfer() && !is_read_ahead || request.class < Class::Bulk;
         let is_cheap = is_awaited && request.bytes <= bytes.size().min(4 << 20) / 8;
         !self.never_hedges && has_room && is_cheap
     }

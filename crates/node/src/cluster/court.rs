@@ -13,8 +13,8 @@ use tokio::sync::Notify;
 use super::{
     audience::Audience,
     judge::{
-        ABSENT_FOR, Action, Circumstances, FRESH, Report, SILENT_FOR, SLOW_FOR, is_widespread, judge,
-        observers_of,
+        ABSENT_FOR, Action, Circumstances, DOUBTFUL_FOR, FRESH, Report, SILENT_FOR, SLOW_FOR, is_widespread,
+        judge, observers_of, outvoted,
     },
     observer::{Finding, Observer},
     watchdog::{SLOW, Watchdog},
@@ -47,6 +47,7 @@ struct State {
     reports: BTreeMap<IncarnationId, Vec<Report>>,
     trials: BTreeMap<(IncarnationId, Symptom), Trial>,
     replaced: Map<IncarnationId, Instant>,
+    outvoted: Map<IncarnationId, Instant>,
     /// With whether it lagged.
     deposed: Map<IncarnationId, (Instant, bool)>,
     /// The judge's last.
@@ -347,7 +348,11 @@ impl Court {
         });
         state.replaced.retain(|_, at| now - *at < LATELY);
         state.deposed.retain(|_, (at, _)| now - *at < LATELY);
+        let reports = Vec::from_iter(state.reports.values().flatten().copied());
+        state.outvoted.extend(outvoted(&reports, now).map(|node| (node, now)));
+        state.outvoted.retain(|_, at| now - *at < DOUBTFUL_FOR + FRESH);
         let circumstances = Circumstances {
+            outvoted: &Vec::from_iter(state.outvoted.keys().copied()),
             me: self.me,
             now,
             roster: &roster,
@@ -359,7 +364,6 @@ impl Court {
             deposed: state.deposed.len(),
             lagged: state.deposed.values().filter(|(_, lagged)| *lagged).count(),
         };
-        let reports = Vec::from_iter(state.reports.values().flatten().copied());
         let actions = judge(&reports, &circumstances);
         if actions != state.verdict {
             tracing::debug!(?actions, ?reports, "a new verdict");

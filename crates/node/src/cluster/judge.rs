@@ -62,6 +62,8 @@ pub struct Circumstances<'a> {
     pub deposed: usize,
     /// How many of those were slow to store their decisions.
     pub lagged: usize,
+    /// Those that have lately been [`outvoted`], by observers who may have gone since.
+    pub outvoted: &'a [IncarnationId],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,6 +120,14 @@ pub fn is_widespread(symptom: Symptom, others: usize, roster: &Roster) -> bool {
         CutFromBucket => others > roster.live.len() / ONE_IN,
         _ => others > SEVERAL && 3 * others > roster.live.len().saturating_sub(2),
     }
+}
+
+/// The nodes that keep several observers waiting, so that the slow links are their own.
+pub fn outvoted(reports: &[Report], now: Instant) -> impl Iterator<Item = IncarnationId> {
+    let mut accusers = BTreeMap::<_, usize>::new();
+    let accuses = |it: &&Report| it.symptom == Late && !it.stuck_for.is_zero() && now - it.heard_at < FRESH;
+    reports.iter().filter(accuses).for_each(|it| *accusers.entry(it.subject).or_default() += 1);
+    accusers.into_iter().filter_map(|(node, count)| (count >= SEVERAL).then_some(node))
 }
 
 /// The other nodes, in a ring that begins after `node`.
@@ -306,8 +316,10 @@ impl<'a> Case<'a> {
         }
         let its_own = Vec::from_iter(observers_of(self.cx.roster, observer));
         let accusers = its_own.iter().filter(|&&it| self.find(it, observer, symptoms).is_some()).count();
-        // A pair's one link is as slow for both, but either would do better alone. As in a split, the higher id stays.
-        2 * accusers > its_own.len() && !matches!(its_own[..], [other] if other < observer)
+        // A pair's one link is as slow for both, but either would do better alone. Unless a third node has
+        // shown whose fault it is, the higher id stays, as in a split.
+        let rank = |node| (!self.cx.outvoted.contains(&node), node);
+        2 * accusers > its_own.len() && !matches!(its_own[..], [other] if rank(other) < rank(observer))
     }
 
     /// A node that is silent in the bucket too may simply be dead, and one that limps is on neither side.

@@ -15,7 +15,7 @@ use futures::{
 };
 use host::{Host, Instant, TICK};
 use parking_lot::Mutex;
-use protocol::{IncarnationId, keys};
+use protocol::{IncarnationId, Members, keys};
 
 use super::judge::{SILENT_FOR, SLOW_FOR};
 use crate::{
@@ -60,6 +60,7 @@ pub struct Watchdog {
     host: Host,
     bucket: Bucket,
     me: IncarnationId,
+    members: Arc<Members>,
     state: Mutex<State>,
 }
 
@@ -69,6 +70,7 @@ impl Watchdog {
             host: cx.host.clone(),
             bucket: cx.bucket.clone(),
             me: cx.me,
+            members: cx.members.clone(),
             state: Mutex::new(State {
                 sampled: (cx.host.now(), cx.host.processor_time()),
                 ..State::default()
@@ -124,6 +126,12 @@ impl Watchdog {
         self.state.lock().complaints.remove(&symptom);
     }
 
+    /// What our clock shows for so much of the bucket's time. By one that races, every request would seem to have
+    /// stalled, and our trials and those of our observers would never end.
+    fn by_our_clock(&self, time: Duration) -> Duration {
+        time * self.members.clock_speed()
+    }
+
     pub async fn watch(&self) {
         // An earlier watch may have been dropped in the middle of a complaint.
         self.recover_from(Symptom::SlowRequests);
@@ -165,7 +173,8 @@ impl Watchdog {
         let (mut trials, mut cut_for) = (FuturesUnordered::new(), Duration::ZERO);
         self.state.lock().reached_at = self.host.now();
         loop {
-            let slept = if cut_for < TICK { SLOW * 3 / 4 } else { TICK };
+            let [tick, slow, limit] = [TICK, SLOW, SILENT_FOR].map(|time| self.by_our_clock(time));
+            let slept = if cut_for < tick { slow * 3 / 4 } else { tick };
             let mut pause = self.host.sleep(slept);
             loop {
                 tokio::select! {
@@ -180,11 +189,11 @@ impl Watchdog {
             let silence =
                 self.bucket.silence().max(if is_suspected { now - suspected_at } else { Duration::ZERO });
             // A pause of ours, or a jump of our clock, is no time in which the bucket could have answered.
-            cut_for = silence.min(now - reached_at).min(cut_for + slept + TICK / 2);
-            if (is_suspected || cut_for > SLOW / 2) && trials.len() < MARGIN as usize {
-                trials.push(self.write_anywhere(SILENT_FOR));
+            cut_for = silence.min(now - reached_at).min(cut_for + slept + tick / 2);
+            if (is_suspected || cut_for > slow / 2) && trials.len() < MARGIN as usize {
+                trials.push(self.write_anywhere(limit));
             }
-            if cut_for > SLOW {
+            if cut_for > slow {
                 // Whoever replaces us will have to write there.
                 let request = Likeness::of_write_beside(&keys::log(self.me));
                 self.complain(Symptom::CutFromBucket, Instant(now.0 - cut_for), Some(request), 2 * SLOW);
@@ -199,7 +208,7 @@ impl Watchdog {
         loop {
             self.host.sleep(SLOW / 2).await;
             let began = stalled_since.take().unwrap_or(self.host.now());
-            match self.bucket.any_older_than(SLOW) {
+            match self.bucket.any_older_than(self.by_our_clock(SLOW)) {
                 Some(suspect) if self.stays_slow(&suspect, began).await => stalled_since = Some(began),
                 _ => self.recover_from(Symptom::SlowRequests),
             }
@@ -210,23 +219,35 @@ impl Watchdog {
     /// because a key that is slow for everyone must not hide a stall that is ours.
     async fn stays_slow(&self, suspect: &Unanswered, began: Instant) -> bool {
         let small = suspect.request.small();
+        let [slow, limit] = [SLOW, SLOW_FOR / 2].map(|time| self.by_our_clock(time));
         let time = async |turn: usize| {
-            self.host.sleep(SLOW * turn as u32).await;
-            self.bucket.time(&small, SLOW_FOR / 2).await.unwrap_or(SLOW_FOR / 2)
+            self.host.sleep(slow * turn as u32).await;
+            self.bucket.time(&small, limit).await.unwrap_or(limit)
         };
-        let mut times = pin!(stream::iter(0..TRIALS).map(time).buffer_unordered(TRIALS));
+        let clock_slows = async {
+            while 2 * self.by_our_clock(SLOW) > slow {
+                self.host.sleep(SLOW).await;
+            }
+        };
+        let mut times =
+            pin!(stream::iter(0..TRIALS).map(time).buffer_unordered(TRIALS).take_until(clock_slows));
         while let Some(took) = times.next().await {
             let (request, delay) = match self.bucket.stalled_for(suspect) {
-                _ if took > SLOW => (&small, took),
+                _ if took > slow => (&small, took),
                 // Requests like it are prompt, so the fault lies with its size or its very key.
-                delay if delay > SLOW => (&suspect.request, delay),
+                delay if delay > slow => (&suspect.request, delay),
                 _ => return false,
             };
-            if self.host.now() - began >= SLOW_FOR / 2 {
+            if self.host.now() - began >= limit {
                 if !self.state.lock().complaints.contains_key(&Symptom::SlowRequests) {
                     tracing::warn!(trial = %request.key, ?delay, "our work has stalled");
                 }
-                self.complain(Symptom::SlowRequests, began, Some(request.clone()), delay);
+                self.complain(
+                    Symptom::SlowRequests,
+                    began,
+                    Some(request.clone()),
+                    delay.mul_f64(SLOW.div_duration_f64(slow)),
+                );
             }
         }
         true

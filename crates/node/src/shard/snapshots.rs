@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use bucket::envelope;
+use bucket::{Rest, envelope};
 use host::{Host, Instant, TICK};
 use pages::{Archive, Head};
 use parking_lot::Mutex;
@@ -110,6 +110,7 @@ pub struct Snapshotter {
     pub backlog: Backlog,
     /// When a snapshot was last late, or transactions were queueing for the link.
     crowded_at: Mutex<Option<Instant>>,
+    rest: Rest,
 }
 
 impl Snapshotter {
@@ -123,6 +124,7 @@ impl Snapshotter {
             filer: filer.clone(),
             backlog: Backlog::default(),
             crowded_at: Mutex::default(),
+            rest: Rest::default(),
         })
     }
 
@@ -176,7 +178,8 @@ impl Snapshotter {
                 let gives_way = has_memory && self.shared.pages.is_rationed();
                 let delay = self.shared.config.tuning.snapshot_after / 3 * u32::from(gives_way);
                 let under_way = SNAPSHOTS_AT_ONCE - 1 - turns.available_permits();
-                let has_room = under_way < self.most_at_once(gives_way, now) || !has_memory;
+                let has_room =
+                    under_way < self.most_at_once(gives_way, now) && !self.rest.lasts(now) || !has_memory;
                 let wait = match backlog.due.lock().first_entry() {
                     Some(first) if first.key().0 + delay <= now && !has_room => SETTLING,
                     Some(first) if first.key().0 + delay <= now => break first.remove(),
@@ -198,15 +201,16 @@ impl Snapshotter {
             self.host.duty(async move {
                 let mut allowed = time_for(bytes);
                 let mut snapshot = pin!(this.snapshot_to_the_end(&shard, true));
-                let stuck_at = this.host.now() + allowed + STUCK;
+                let due = this.host.now() + allowed;
                 while this.host.timeout(allowed, &mut snapshot).await.is_none() {
-                    if this.host.now() > stuck_at {
+                    if this.host.now() > due + STUCK {
                         drop((turn, more_turns));
                         return drop(snapshot.await);
                     }
                     *this.crowded_at.lock() = Some(this.host.now());
                     allowed = TICK;
                 }
+                this.rest.note_end(due, this.host.now());
                 drop((turn, more_turns));
             });
         }

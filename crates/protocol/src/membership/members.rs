@@ -43,6 +43,7 @@ const LONGEST_TERM: Duration = LEASE_TERM.saturating_mul(8);
 
 /// So many of our heartbeats show whether our clock races. They span a second, the unit of S3's dates, at 16 times the speed.
 const PACES: usize = 4;
+const FASTEST_CLOCK: u32 = 16;
 
 struct Watched {
     member: Member,
@@ -116,6 +117,8 @@ struct State {
     date: Option<i64>,
     /// How far that has moved with each of the last few.
     paces: VecDeque<Duration>,
+    /// When a listing first showed each of them, and the one before. The newest is first.
+    beats_seen_at: VecDeque<Instant>,
     /// The format of the highest [bar](super::upgrade) in the last listing.
     bar: u8,
 }
@@ -237,9 +240,23 @@ impl Members {
     /// Whether the bucket dates our heartbeats far closer together than we sent them. If it gives them all one date,
     /// it is the bucket's clock that stands.
     pub fn does_our_clock_race(&self) -> bool {
+        self.speed_with_beats_every(BEAT_EVERY) > 1
+    }
+
+    /// About how many of our seconds make one of the bucket's. It is 1 unless our clock races. The waits for a slow bucket
+    /// count too, but only the shortest, since the others may hold a jump.
+    pub fn clock_speed(&self) -> u32 {
+        let seen_at = Vec::from(self.state.lock().beats_seen_at.clone());
+        let shortest =
+            seen_at.windows(2).map(|pair| pair[0] - pair[1]).min().filter(|_| seen_at.len() > PACES);
+        self.speed_with_beats_every(BEAT_EVERY.max(shortest.unwrap_or_default()))
+    }
+
+    fn speed_with_beats_every(&self, period: Duration) -> u32 {
         let paces = &self.state.lock().paces;
-        let moved: Duration = paces.iter().sum();
-        !moved.is_zero() && moved < BEAT_EVERY * paces.len() as u32 * 3 / 5
+        let (moved, waited) = (paces.iter().sum::<Duration>(), period * paces.len() as u32);
+        let races = !moved.is_zero() && moved < waited * 3 / 5;
+        if races { (waited.div_duration_f32(moved).round() as u32).min(FASTEST_CLOCK) } else { 1 }
     }
 
     /// Whether a lease's holder is dead. A node that we do not know may have just joined, so we list again
@@ -481,6 +498,8 @@ impl Members {
         if have_beaten {
             state.paces.truncate(PACES - 1);
             state.paces.push_front(step);
+            state.beats_seen_at.truncate(PACES);
+            state.beats_seen_at.push_front(now);
         }
         self.publish(&state);
     }

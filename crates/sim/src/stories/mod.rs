@@ -228,6 +228,8 @@ pub const STORIES: &[Story] = &stories![
     verdicts::the_one_link_of_a_pair_is_slow in verdicts::pair,
     verdicts::a_firewall_comes_between_a_pair in verdicts::pair,
     verdicts::one_nodes_clock_races in gray::prepare,
+    verdicts::a_trio_with_slow_links_loses_a_node in gray::prepare,
+    verdicts::a_clock_races_over_a_scarce_bucket in gray::prepare,
     verdicts::two_nodes_vanish_while_the_buckets_clock_stands in gray::prepare,
     verdicts::the_bucket_is_slow_for_most_nodes in gray::nine,
     verdicts::an_overload_moves_from_node_to_node in gray::nine,

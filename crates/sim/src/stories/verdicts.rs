@@ -297,6 +297,34 @@ pub async fn one_nodes_clock_races(cluster: &Cluster) -> Step {
     cluster.keep_leases_of(&[one, other], fault).await
 }
 
+/// Every request seems late to it, so it keeps testing the bucket, which serves even those that were given up.
+pub async fn a_clock_races_over_a_scarce_bucket(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let racer = cluster.owner(0).ok_or(Halt::Astray)?;
+    let fault = async {
+        let _harm = cluster.harm(Harm::Node(racer));
+        cluster.bucket.limit_rate(150);
+        cluster.set_clock_speed(racer, 1500);
+        cluster.sleep(secs(30)).await;
+        Ok(())
+    };
+    cluster.keep_serving(fault).await
+}
+
+/// The pair that is left could not tell whose links are slow, but the third node has said so.
+pub async fn a_trio_with_slow_links_loses_a_node(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let [slow, healthy, lost] = cluster.cast()?;
+    let fault = async {
+        cluster.wires.set_lag(slow, millis(500) + cluster.dice.up_to(millis(500)));
+        cluster.sleep(secs(4) + cluster.dice.up_to(secs(3))).await;
+        cluster.kill(lost);
+        cluster.until(secs(20), async || cluster.status(slow).is_some_and(|it| it.fences > 0)).await;
+        cluster.commit(healthy).await
+    };
+    cluster.keep_leases_of(&[healthy], fault).await
+}
+
 /// The bucket dates every heartbeat alike, and the survivor is no majority.
 pub async fn two_nodes_vanish_while_the_buckets_clock_stands(cluster: &Cluster) -> Step {
     cluster.warm_up().await;

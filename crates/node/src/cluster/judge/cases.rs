@@ -106,6 +106,7 @@ impl Scene {
                 roster,
                 sees_heartbeats,
                 clock_races,
+                outvoted: &[],
                 is_restarting,
                 replaced,
                 deposed,
