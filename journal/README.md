@@ -215,6 +215,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
 | sessions | [An advisory key cannot be taken in both ways](bug-an-advisory-key-is-taken-in-two-ways.md) | open |
 | sessions | [An application's setting is NULL once it is undone](bug-an-undone-setting-was-null.md) | open |
+| sessions | [Debezium's incremental snapshot ends at a failover](bug-debeziums-snapshot-ends-at-a-failover.md) | open |
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
 | security | [A supplied verifier can show that its role exists](bug-a-supplied-verifier-shows-its-role.md) | open |
 | security | [DROP ROLE orphans objects, privileges and policies](bug-drop-role-orphaned-objects.md) | open |
@@ -552,6 +553,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [Any session could read and change another's temporary tables](bug-others-temporary-tables.md) | fixed |
 | security | [A parent's owner altered another role's partition, and a superuser owned nothing](bug-owners-of-partitions-and-superusers.md) | fixed |
 | security | [Row security on one table closed the past of all](bug-row-security-closed-the-past-of-other-tables.md) | fixed |
+| security | [The feed sent rows that row security had always hidden](bug-the-feed-sent-rows-that-were-never-visible.md) | fixed |
 | security | [The platform's prepared statements were counted nowhere](bug-the-platforms-prepared-statements-were-unbounded.md) | fixed |
 | security | [The session judged some definitions, and logged only those](bug-the-session-judged-some-definitions.md) | fixed |
 | security | [Two roles could take every seat, the platform's too](bug-two-roles-took-every-seat.md) | fixed |

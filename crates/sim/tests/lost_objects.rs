@@ -306,6 +306,26 @@ fn a_lost_last_decision_is_named_if_another_log_has_heard_of_it() {
     });
 }
 
+#[test]
+#[should_panic(expected = "/decision/")]
+fn known_bug_a_lost_last_decision_stops_a_payment_in_flight() {
+    without_snapshots(async |cluster| {
+        let pay = "UPDATE shop.balance SET cents = cents - 1; UPDATE mill.balance SET cents = cents + 1";
+        assert_eq!(ask(cluster, pay).await, "");
+        cluster.sleep(SECOND / 3).await;
+        let next = cluster.traps.stall(Point::before(Verb::Create, "/decision/"));
+        cluster.world.timeout(SECOND / 3, ask(cluster, pay)).await;
+        let without_next = cluster.bucket.content();
+        cluster.kill(0);
+        drop(next);
+        cluster.sleep(SECOND).await;
+        cluster.bucket.restore(&without_next);
+        restart_without(cluster, &cluster.bucket.keys("/decision/").pop().unwrap()).await;
+        cluster.sleep(30 * SECOND).await;
+        assert_eq!(balance(cluster, "shop").await, "99");
+    });
+}
+
 /// One voter dies, and its recovery hears of the commit from the sequencer. The other has written nothing when it dies too.
 #[test]
 fn a_lost_last_decision_is_named_if_the_recovery_of_another_log_has_heard_of_it() {

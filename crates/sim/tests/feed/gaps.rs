@@ -65,6 +65,29 @@ fn a_running_stream_does_not_pass_such_a_gap() {
 }
 
 #[test]
+fn rows_that_come_under_row_security_before_their_commit_stop_a_reader() {
+    let hide = |table: &str| format!("ALTER TABLE {table} ENABLE ROW LEVEL SECURITY");
+    let attach = format!("{}; ALTER TABLE wallet ATTACH PARTITION cards DEFAULT", hide("wallet"));
+    for (then, expected) in [(hide("cards"), "42501"), (attach, "42501"), (hide("wallet"), "2000")] {
+        on_one_node(100 * SECOND, async |cluster| {
+            let fill = format!(
+                "CREATE TABLE cards (n int); INSERT INTO cards SELECT generate_series(1, 2000); {then}"
+            );
+            for (role, sql, answer) in [
+                ("postgres", "CREATE ROLE clerk LOGIN; GRANT SELECT ON DATABASE shop TO clerk", ""),
+                ("postgres", "CREATE TABLE wallet (n int) PARTITION BY LIST (n)", ""),
+                ("postgres", "CREATE PUBLICATION feed FOR ALL TABLES", ""),
+                ("clerk", CREATE, "slot"),
+                ("postgres", &fill, ""),
+                ("clerk", INSERTS, expected),
+            ] {
+                assert_eq!(ask_as(cluster, role, "shop", sql).await, answer, "{then}");
+            }
+        });
+    }
+}
+
+#[test]
 fn a_copy_without_hidden_rows_stops_no_reader() {
     on_one_node(100 * SECOND, async |cluster| {
         for sql in [

@@ -356,6 +356,25 @@ fn only_debeziums_watermark_commits_after_its_chunk_has_changed() {
 }
 
 #[test]
+#[should_panic(expected = "the chunk is lost")]
+fn known_bug_debeziums_chunk_fails_when_its_owner_dies() {
+    super::one_node::on_the_first_of(2, 100 * SECOND, async |cluster| {
+        cluster.join(1).await;
+        cluster.sleep(10 * SECOND).await;
+        let owner = cluster.owner_of("shop").unwrap();
+        let mut client = cluster.log_in_to(1 - owner, "shop").await.unwrap();
+        let signal = |edge| format!("INSERT INTO signals VALUES ('7-{edge}', 'snapshot-window-{edge}')");
+        let set_up = "CREATE TABLE signals (id text, kind text); SET application_name = 'Debezium General'";
+        for sql in [set_up, "BEGIN", &signal("open"), "COMMIT", "BEGIN; TABLE balance"] {
+            client.query(sql).await.unwrap();
+        }
+        cluster.set_isolated(owner, true);
+        cluster.kill(owner);
+        client.query(&signal("close")).await.expect("the chunk is lost");
+    });
+}
+
+#[test]
 fn a_databases_slots_go_with_it() {
     on_one_node(100 * SECOND, async |cluster| {
         for database in ["shop", "mill"] {

@@ -46,6 +46,19 @@ fn a_worker_adds_to_a_row_that_others_add_to() {
     }
 }
 
+#[test]
+#[should_panic(expected = "40001")]
+fn known_bug_a_worker_with_a_running_total_conflicts() {
+    on_three_nodes(async |cluster| {
+        let (mut worker, mut producer) =
+            two_after(cluster, &format!("{JOBS}; INSERT INTO jobs VALUES (5)")).await;
+        worker.say(&format!("BEGIN; {NEXT_JOB}")).await;
+        producer.say("INSERT INTO jobs VALUES (1); UPDATE balance SET cents = cents + 1").await;
+        worker.say("INSERT INTO noise SELECT cents + id FROM jobs, balance WHERE id = 5").await;
+        assert_eq!(worker.say("COMMIT").await, "");
+    });
+}
+
 /// Each way to reserve as many units as are ordered, with each way to bill for them. The order is raised before COMMIT.
 #[test]
 fn no_search_keeps_to_its_rows_beside_a_bill_for_more() {

@@ -294,7 +294,10 @@ impl Definer<'_> {
             Operation::ResetParameters(given) => self.alter_parameters(id, given, false)?,
             Operation::SetOwner(role) => self.set_owner(id, role)?,
             Operation::ForceRowSecurity(is_on) => self.catalog.table_mut(id).forces_row_security = *is_on,
-            Operation::SetRowSecurity(is_on) => self.catalog.table_mut(id).has_row_security = *is_on,
+            Operation::SetRowSecurity(is_on) => {
+                self.catalog.table_mut(id).has_row_security = *is_on;
+                self.publish_row_security()?;
+            }
             Operation::SetReplicaIdentity(identity) => {
                 self.catalog.table_mut(id).replica_identity = *identity
             }

@@ -102,6 +102,7 @@ impl Definer<'_> {
             Ok((!value.is_null()).then(|| router.key[at].1.to_text(value, &Default::default())))
         };
         self.catalog.table_mut(id).partitioning.parent = Some((parent, bound.map(spell)?));
+        self.publish_row_security()?;
         let below = self.catalog.downwards(self.catalog.table(id));
         if below.iter().any(|table| self.catalog.upwards(table).count() > MAX_LEVELS) {
             fail!(LIMIT_EXCEEDED, "partitions can be at most {MAX_LEVELS} levels deep");

@@ -221,6 +221,12 @@ impl Definer<'_> {
         if Lineage::is_recorded() { Ok(()) } else { self.publish_event(Event::Repartitioned) }
     }
 
+    /// After a table has come under row security.
+    pub(super) fn publish_row_security(&self) -> Result<()> {
+        let mut context = self.runner.connection.context();
+        context.owed.rows.iter_mut().try_for_each(|rows| rows.note_row_security(&self.catalog))
+    }
+
     pub(super) fn publish_truncation(&self, id: Id, restarts: bool, cascades: bool) -> Result<()> {
         let table = self.catalog.table(id);
         let Some(published) = Published::of(&self.catalog, table).filter(|_| !table.is_partitioned()) else {

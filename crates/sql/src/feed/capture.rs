@@ -12,14 +12,14 @@ use std::{
 
 use bytes::{BufMut, Bytes};
 use catalog::{
-    Catalog, Fill, Id, Index, Table,
+    Catalog, Fill, Id, Index, Relation, Table,
     publication::{Operation, Operations},
 };
 use values::{Env, Result, SqlError, SqlState, Type, Value};
 
 use super::{
     Lsn,
-    record::{DESCRIPTION, Described, DescribedColumn, Lineage, Record},
+    record::{DESCRIPTION, Described, DescribedColumn, Lineage, Record, records},
 };
 
 /// For one transaction in one database. Its owner, and each reader of the feed, holds them whole.
@@ -82,6 +82,38 @@ impl Captured {
     pub fn pieces(&self) -> Vec<Bytes> {
         let closed = self.blocks.iter().flat_map(|blocks| blocks.iter().cloned());
         closed.chain([Bytes::copy_from_slice(&self.open_block)]).collect()
+    }
+
+    /// Makes its descriptions say so of the tables that have since been given row security. Nobody has seen their rows without it.
+    pub fn note_row_security(&mut self, catalog: &Catalog) -> Result<()> {
+        let has_it = |id: Id| matches!(catalog.find_id(id), Some(Relation::Table(it)) if catalog.upwards(it).any(|it| it.has_row_security));
+        if !self.described.iter().any(|&(id, _)| has_it(id)) {
+            return Ok(());
+        }
+        let mended = |block: &[u8]| -> Result<Option<Vec<u8>>> {
+            account::spend_on(block.len())?;
+            let (mut end, mut mended) = (0, None);
+            for record in records(block) {
+                let record = record?;
+                end += record.size_in_bytes();
+                if record.operation.is_none() && has_it(record.table) {
+                    let body =
+                        &mut mended.get_or_insert_with(|| block.to_vec())[end - record.body.len()..end];
+                    let described = Described { has_row_security: true, ..Described::decode(record.body)? };
+                    postcard::to_slice(&described, body).expect("its length is the same");
+                }
+            }
+            Ok(mended)
+        };
+        for block in self.blocks.iter_mut().flat_map(Arc::make_mut) {
+            if let Some(new) = mended(block)? {
+                *block = new.into();
+            }
+        }
+        if let Some(new) = mended(&self.open_block)? {
+            self.open_block = new;
+        }
+        Ok(())
     }
 
     pub(super) fn add(&mut self, kind: u8, table: Id, write: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
