@@ -202,6 +202,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [Healthy nodes are replaced, and storms only count it](bug-healthy-nodes-are-replaced.md) | open |
 | failover | [Waits that miss their bars on a busy host](bug-waits-on-a-busy-host.md) | open |
 | failover | [Restarts on a narrow bucket, and on one partition](restarts-on-a-narrow-bucket.md) | open |
+| bucket | [A racing clock floods a scarce bucket](bug-a-racing-clock-floods-a-scarce-bucket.md) | open |
 | storage | [A COPY of scattered keys outgrows its node](bug-a-spilling-copy-kept-unchanged-pages.md) | open |
 | storage | [A tiny node outgrows its memory](bug-a-tiny-node-outgrows-its-memory.md) | open |
 | storage | [Cases that the fixes for damage and erasure left](bug-what-damage-and-size-still-keep.md) | open |
@@ -299,7 +300,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | bucket | [On a narrow link, a load outran its segments and snapshots](bug-a-load-outran-its-segments-and-snapshots.md) | fixed |
 | bucket | [A lost listing was waited for as if it were slow](bug-a-lost-listing-was-waited-for.md) | fixed |
 | bucket | [A lost upload was not repeated for 19 s, though the link had become wide again](bug-a-lost-upload-waited-on-a-wide-link.md) | fixed |
-| bucket | [A racing clock floods a scarce bucket](bug-a-racing-clock-floods-a-scarce-bucket.md) | fixed |
 | bucket | [An old sounding of the link holds back a lost upload](bug-an-old-sounding-holds-back-a-lost-upload.md) | fixed |
 | bucket | [A bucket without order was accepted, and a wrong setting was called unreachable](bug-an-unsound-bucket-was-accepted.md) | fixed |
 | bucket | [Copies of uploads kept one server of the bucket overloaded](bug-copies-of-uploads-keep-a-server-overloaded.md) | fixed |

@@ -1,6 +1,6 @@
 # A racing clock floods a scarce bucket
 
-Kind: bug. Area: bucket. Status: fixed.
+Kind: bug. Area: bucket. Status: open.
 
 Found by the simulator, in seed 5956 of `storm_of_errands`.
 
@@ -9,7 +9,7 @@ Found by the simulator, in seed 5956 of `storm_of_errands`.
 **Cause.** We first blamed repeats, but three quarters of that node's requests were the watchdog's *trials*. They pass no window, each is a PUT and a DELETE, and the bucket serves them even after they are given up.
 By a racing clock every request has stalled, so the trials never ended, and kept the bucket's queue at its limit of 5 s.
 
-**Fix.**
+**What has helped.**
 
 - Once eight trials have been given up, the next waits until some later request is answered. That needs no clock.
 - The watchdog stretches its times by how far the node's clock outruns the dates of its heartbeats.
@@ -23,7 +23,7 @@ By a racing clock every request has stalled, so the trials never ended, and kept
 | Both | 100 | **14 of 24** |
 | Both, and observers rest after a trial that they lose. Not kept | 100 | 14 of 24 |
 
-At 100, a heartbeat's own wait for the bucket hid most of the clock's speed. That wait now counts, and ten seeds of ten pass.
+At 100, a heartbeat's own wait for the bucket hid most of the clock's speed. That wait now counts, and ten seeds of ten passed. After other changes had dealt them anew, they did not all pass, so the bug is open at that rate.
 The node's heartbeats, listings and batches still come 15 times too often.
 
-**Tests.** The story `a_clock_races_over_a_scarce_bucket`, at 150, `a_racing_clock_does_not_flood_a_bucket_of_100_requests_a_second`, and `trials_do_not_pile_up_in_the_buckets_queue`.
+**Tests.** The story `a_clock_races_over_a_scarce_bucket`, at 150, `known_bug_a_racing_clock_floods_a_bucket_of_100_requests_a_second`, and `trials_do_not_pile_up_in_the_buckets_queue`.

@@ -807,7 +807,10 @@ fn waits_for_a_row_outlast_a_restart_of_its_owner() {
             );
             let restart = async {
                 cluster.sleep(3 * SECOND).await;
+                // With its old id, it is handed the same databases again.
+                let id = node::NodeId::parse(&cluster.status(owner).unwrap().id).unwrap();
                 cluster.shut_down(owner).await;
+                cluster.start_as(owner, id);
                 cluster.join(owner).await;
                 while cluster.owner_of(restarted) != Some(owner) {
                     ask(cluster, "TABLE shop.balance; TABLE mill.balance").await;
