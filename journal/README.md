@@ -265,6 +265,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | ownership | [A node that failed amid a handover stalled bystanders for up to 3.4 s](bug-a-handover-added-to-a-stall.md) | fixed |
 | ownership | [A database was stopped for a move while the link was full](bug-a-handover-waited-for-a-full-link.md) | fixed |
 | ownership | [A handover stopped a group for as long as one member's upload took](bug-a-handover-waited-for-an-upload.md) | fixed |
+| ownership | [A leaving node's commits kept its snapshot from the link](bug-a-leaving-nodes-commits-starved-its-snapshot.md) | fixed |
 | ownership | [Losing the newest lease or retention record brought back the one before](bug-a-lost-lease-or-retention-record-went-unmissed.md) | fixed |
 | ownership | [A purge published a snapshot after the one that a handover's lease named](bug-a-purge-outran-a-handover.md) | fixed |
 | ownership | [A database was lost because a damaged one had had its name](bug-a-recreated-database-was-lost-after-damage.md) | fixed |

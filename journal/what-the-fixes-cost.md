@@ -12,3 +12,18 @@ We ran `bench --nodes 8 --rate 60000 --duration 15s --warm-up 3s --patience 2s` 
 
 So a transaction takes 11% more of a processor. We did not measure which fix costs what. Two suspects are the [options that SQLite is no longer built with](bug-a-join-killed-its-node.md),
 and the recorded profile, which does not know the functions that have changed since. `./optimize` has not been run again.
+
+## With a copy of each batch
+
+The same, with `--rate 60000,120000`. Every answer was right, and `demo` passed on both builds.
+
+| | a3d88760 | b0a0fa8b |
+|---|---|---|
+| At 60,000 tx/s: µs for each transaction | 168, 167, 174 | 183, 186, 194 |
+| A payment's p99, in ms | 159.0, 157.7, 159.6 | 160.8, 161.4, 161.2 |
+| The cost of a million | $0.086 | $0.148 |
+| At 120,000 tx/s: µs for each transaction | 154, 149, 150 | 168, 170, 170 |
+| A payment's p99, in ms | 180.0, 209.2, 666.1 | 220.2, 210.7, 197.1 |
+| The cost of a million | $0.044 | $0.072 |
+
+So the processor time is 11 to 13% more, and the bill 64 to 72% more. The host withheld processors in several runs, so the p99 at 120,000 tx/s shows nothing.

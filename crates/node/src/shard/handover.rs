@@ -178,7 +178,13 @@ impl Handovers {
             let patience = if can_wait { self.longest_pause(reason) } else { LONGEST_OUTAGE };
             self.host.timeout(patience, upload.logged()).await.ok_or(Cause::BucketSlow)?;
         }
-        drop(self.health.within_deadline(shard.archive.lock()).await?);
+        match self.health.within_deadline(shard.archive.lock()).await.map(drop) {
+            // Its own commits may be what keeps its snapshot from the link, and we have no time to wait for a gap.
+            Err(Cause::BucketSlow) if self.members.is_leaving() && self.snapshotter.is_link_crowded() => {
+                return Ok(());
+            }
+            waited => waited?,
+        }
         let (began, dirty_bytes) = (self.host.now(), shard.state.lock().dirty_bytes);
         if !has_logged(shard) {
             return Ok(());
