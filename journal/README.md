@@ -192,6 +192,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 
 | Area | Entry | Status |
 |---|---|---|
+| committing | [A deadlock without a visible cycle](bug-a-deadlock-without-a-visible-cycle.md) | open |
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
 | committing | [A whole payment across databases starves behind lockers](bug-a-whole-payment-starves-behind-lockers.md) | open |
 | committing | [Locks missed rows, and waits for them failed](bug-locks-missed-rows-and-waits-failed.md) | open |
