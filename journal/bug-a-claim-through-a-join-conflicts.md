@@ -15,7 +15,7 @@ Independent tests of the fixes for replays, run by models, found these.
 
 A worker that stores the queue's depth beside its claim still gets 40001 when an urgent job comes. a3d88760 stored the new depth with the old job, which no serial order gives.
 
-So does one that adds its job's amount to a float, a first upsert or a running balance that another has changed meanwhile, which d564cdf0 committed.
-All that a statement writes counts as derived from each table that it reads, and only an update's exact difference is excused. The test is `known_bug_a_worker_with_a_running_total_conflicts`.
+So did one that adds its job's amount to a float, a first upsert or a running balance that another has changed meanwhile, since all that a statement writes counted as derived from each table that it reads.
+A third replay now shows whether the passed rows made the difference. It needs their names, and a search that judges each row alone. So a claim by advisory locks or through a join still conflicts there, as `known_bug_a_worker_with_a_running_total_and_a_key_conflicts` shows.
 
 **Tests.** `sim/tests/locked_code/claims.rs`.

@@ -14,7 +14,8 @@ Independent tests of transactions, run by models, found these. None stored anyth
 | A waiting `LOCK TABLE` gave a bystander 40P01 | Waiters counted as holders do | One that is only behind waiters goes first, if they may wait for it | `the_order_of_a_tables_queue_makes_no_deadlock` |
 | `UPDATE ... RETURNING` passed a row that a handler had given up | Only its COMMIT waited | It asks for the change's lock too | `returning_waits_for_a_row_that_a_handler_has_given_up` |
 | 300 locks in another table failed a reader that locked late | [Forgotten holders](bug-a-lock-is-granted-on-an-old-snapshot.md) counted for every table | They are kept by table | `locks_in_other_tables_do_not_fail_a_reader_that_locks_late` |
+| So did 300 in the same table | Only the last 256 were remembered | They are kept while a transaction has an older snapshot, up to 65,536 or 2.6 MB for each database | `locks_on_other_rows_do_not_fail_a_reader_that_locks_late` |
 
 ## What is left
 
-Forgotten holders in the same table still move a transaction to the tip, where its earlier reads may have changed. If it writes, it would conflict anyway. Left to try: let it stay on its snapshot when such a move fails. The test is `known_bug_locks_on_other_rows_fail_a_reader_that_locks_late`.
+Beyond that number, a transaction still moves to the tip, where its earlier reads may have changed. If it writes, it would conflict anyway. To let it stay on its snapshot would trade that 40001 for a stale read under a lock. The test is `known_bug_very_many_locks_fail_a_reader_that_locks_late`.

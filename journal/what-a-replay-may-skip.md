@@ -21,6 +21,7 @@ A replay first takes every free row. That is a serial order, and stands if the c
 - Another transaction has written that row since, so that it counts as still locked. The owner compares the row in the transaction's snapshot and on the tip. It need not look if the search judges each row of one table alone, with the same arguments and after the same writes of its own.
 
 **What it may write.** Each step remarks two hashes for each searched table: of the rows that the transaction has left there, and of all that was written by statements which read it. The replay must come to the same. To add to a number counts as the same write whatever others have added.
+If a plain search's writes differ, as a running total does, a third replay runs on a copy of the tip in which the passed rows are as in the snapshot. If that writes the same and passes over nothing, those rows had no part in it.
 
 - Statements that come with COMMIT first run as steps, if a search has read more than its own rows.
 - A deferred trigger, or a statement after a move to a newer snapshot, has no first run. It conflicts if it writes and reads a table that such a search consulted.
@@ -30,6 +31,6 @@ A replay first takes every free row. That is a serial order, and stands if the c
 
 **Formats.** Remarks use the messages that there were. The one for a busy lock is a new variant in format 13, and [a name until then](bug-an-upgrade-failed-open-workers.md).
 
-**Cost.** An open transaction hashes the first 100,000 rows that it writes. A worker's COMMIT replays twice when a new job stands before its own.
+**Cost.** An open transaction hashes the first 100,000 rows that it writes. A worker's COMMIT replays twice when a new job stands before its own, and three times if its writes differ too.
 
 The tests are in `sim/tests/locked_code/claims.rs`.

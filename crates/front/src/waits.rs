@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 /// PostgreSQL's `deadlock_timeout`.
 pub const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Added to [`LockWait::since`] from format 13 on, it makes that wait the one to fail in any cycle.
+pub const GIVES_WAY: i64 = 1 << 62;
+
 /// Who holds a lock, or waits for one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Party {
@@ -44,11 +47,15 @@ pub struct LockWait {
     pub waiter: Party,
     pub lock: sql::ListedLock,
     pub blockers: Vec<Party>,
-    /// In microseconds since 1970.
+    /// In microseconds since 1970, unless it [`GIVES_WAY`].
     pub since: i64,
 }
 
 impl LockWait {
+    pub fn began(&self) -> i64 {
+        self.since % GIVES_WAY
+    }
+
     pub fn blocking_processes(&self) -> Vec<u32> {
         Vec::from_iter(BTreeSet::from_iter(self.blockers.iter().map(|blocker| blocker.process)))
     }

@@ -294,6 +294,9 @@ impl Incarnation {
             Task::Rehearse(bid) => {
                 Box::pin(self.health.unless_canceled(cancel, self.participant.rehearse(&shard, bid))).await
             }
+            Task::Insist(bid) => {
+                Box::pin(self.health.unless_canceled(cancel, self.participant.insist(&shard, bid))).await
+            }
             Task::Frontier => self.overlays.frontier(&shard),
             Task::Pin { pin, cut, claim, reads } => self.overlays.pin(&shard, pin, cut, claim, reads),
             Task::Open | Task::OpenToDrop => Ok(Reply::Done),

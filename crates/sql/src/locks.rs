@@ -19,6 +19,7 @@ pub use self::{
     footprint::Footprint,
 };
 pub(crate) use self::{
+    findings::{Look, Order},
     notes::{Loop, Mark, NewRows, Notes},
     trace::Written,
 };

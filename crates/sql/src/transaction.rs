@@ -122,8 +122,16 @@ impl<'a> Transaction<'a> {
         })
     }
 
-    pub fn contents_of(&self, rows: &[&crate::locks::RowName]) -> Result<Vec<Option<u64>>> {
-        rows.iter().map(|row| row.contents(self.connection, &self.schema.catalog)).collect()
+    pub fn look_at<T>(&self, rows: &[&crate::locks::RowName], look: crate::locks::Look<T>) -> Result<Vec<T>> {
+        rows.iter().map(|row| look(row, self.connection, &self.schema.catalog)).collect()
+    }
+
+    pub fn carry_out(&self, orders: &[crate::locks::Order]) -> Result<()> {
+        self.connection.begin()?;
+        orders
+            .iter()
+            .try_for_each(|(sql, values)| self.connection.execute(sql, rusqlite::params_from_iter(values)))?;
+        self.connection.commit()
     }
 
     /// Runs the statements and commits them. Returns whether the database then holds anything.

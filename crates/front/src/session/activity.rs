@@ -261,7 +261,7 @@ impl<B: Backend> Session<'_, B> {
         }
         for wait in waits {
             visible.entry(wait.waiter.process).and_modify(|it| {
-                it.waits_for = Some((wait.lock.clone(), wait.since, wait.blocking_processes()))
+                it.waits_for = Some((wait.lock.clone(), wait.began(), wait.blocking_processes()))
             });
         }
         if query.names.lists_locks {

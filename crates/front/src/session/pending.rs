@@ -352,7 +352,7 @@ impl<B: Backend> Session<'_, B> {
     pub(super) fn fill_gaps(&mut self, outcome: Outcome) -> Result<Option<SqlError>> {
         let Some(first) = self.pending.gaps.first().map(|gap| gap.at) else {
             self.revise();
-            self.hear_commit(outcome.answers);
+            self.hear_commit(outcome.answers, outcome.error.as_ref());
             return Ok(outcome.error);
         };
         let ran_ahead = self.replies.split_off(first);
@@ -401,15 +401,19 @@ impl<B: Backend> Session<'_, B> {
         self.stop_noting_changes();
         // A later statement of the same call may have had an earlier one run again.
         self.revise();
-        self.hear_commit(answers);
+        self.hear_commit(answers, outcome.error.as_ref());
         Ok(outcome.error)
     }
 
     /// For the answers that no statement of the client's is waiting for.
-    fn hear_commit(&mut self, answers: impl IntoIterator<Item = Answer>) {
+    fn hear_commit(&mut self, answers: impl IntoIterator<Item = Answer>, error: Option<&SqlError>) {
         for answer in answers {
             self.drew.learn(&answer);
             self.tell(&answer.notices);
+        }
+        // No answer says what deferred triggers drew before that.
+        if error.is_some_and(|it| !crate::backend::is_conflict(it)) {
+            self.drew.forget();
         }
     }
 

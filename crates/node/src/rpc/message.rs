@@ -141,6 +141,8 @@ pub enum Task {
     OpenToDrop,
     /// Reply once a successor needs no snapshot of a database that has been dropped. From format 13.
     SecureDrop,
+    /// As `Rehearse`, but take [firm passes](crate::shard::row_locks), and keep those of the last such call. From format 13.
+    Insist(Bid),
 }
 
 impl Task {
@@ -173,7 +175,7 @@ impl Task {
         match self {
             Self::Lock(bid, place) if !(bid.wait.is_first() && place.leads) => None,
             Self::Coordinate(..) => None,
-            Self::Lock(bid, _) | Self::Rehearse(bid) => Some(bid.wait.patience.min(left)),
+            Self::Lock(bid, _) | Self::Rehearse(bid) | Self::Insist(bid) => Some(bid.wait.patience.min(left)),
             _ => Some(left),
         }
     }
@@ -185,7 +187,7 @@ impl Task {
             Self::Step { .. } | Self::Reserve(..) | Self::Copy(_) => false,
             // The transaction may have moved on by the time that the first arrives.
             Self::Repin { .. } => false,
-            Self::Changes(_) | Self::SecureDrop => true,
+            Self::Changes(_) | Self::SecureDrop | Self::Insist(_) => true,
             Self::Window(..) => true,
             Self::Run(part, ..) => !part.may_write(),
             Self::Coordinate(plan) => {
@@ -209,7 +211,7 @@ impl Task {
             Self::Reserve(_, shortage) => shortage.sets(),
             Self::Coordinate(plan) => plan.may_commit(),
             Self::Copy(_) => true,
-            Self::Changes(_) | Self::SecureDrop => false,
+            Self::Changes(_) | Self::SecureDrop | Self::Insist(_) => false,
             Self::Step { .. } | Self::Window(..) | Self::Repin { .. } => false,
             Self::Open | Self::OpenToDrop | Self::Frontier | Self::Pin { .. } | Self::Snapshot { .. } => {
                 false
@@ -302,9 +304,10 @@ impl Request {
     pub fn tenant(&self) -> Option<&Arc<str>> {
         let Self::Owner { shard, task, .. } = self else { return None };
         match task {
-            Task::Run(part, ..) | Task::Lock(Bid { part, .. }, _) | Task::Rehearse(Bid { part, .. }) => {
-                Some(part.tenant())
-            }
+            Task::Run(part, ..)
+            | Task::Lock(Bid { part, .. }, _)
+            | Task::Rehearse(Bid { part, .. })
+            | Task::Insist(Bid { part, .. }) => Some(part.tenant()),
             Task::Step { part, .. } | Task::Reserve(part, _) | Task::ReadPast(part, _) => Some(part.tenant()),
             Task::Copy(part) | Task::Lend(part) | Task::Repin { part, .. } => Some(part.tenant()),
             Task::Window(part, _) => Some(part.tenant()),

@@ -26,7 +26,10 @@ impl Bequests {
         let locks = Arc::<RowLocks>::default();
         for Bequest { claim, process, granted } in bequests {
             let holder = locks.enter(claim.token);
-            holder.inherit(Claimant { transaction: claim.token, process, node: Some(claim.node) }, granted);
+            holder.inherit(
+                Claimant { transaction: claim.token, process, node: Some(claim.node), is_firm: false },
+                granted,
+            );
             self.0.lock().push(Kept { shard: (shard.clone(), epoch), claim, locks: locks.clone(), holder });
         }
     }

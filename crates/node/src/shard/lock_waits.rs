@@ -4,7 +4,7 @@ use std::{num::NonZeroU32, sync::Arc, time::Duration};
 
 use front::{
     Inquiry,
-    waits::{DEADLOCK_TIMEOUT, LockWait, Party},
+    waits::{DEADLOCK_TIMEOUT, GIVES_WAY, LockWait, Party},
 };
 use futures::future::{join, join_all};
 use host::{Host, Instant, TICK};
@@ -34,6 +34,8 @@ use crate::{
 const NOWAIT_GRACE: Duration = Duration::from_millis(20);
 /// A pass that is not used by then may be waiting on another shard, for the very transaction that it keeps out of this one.
 const PASS_TERM: Duration = Duration::from_millis(100);
+/// A firm pass gives way to a cycle at once. This is for those that no survey shows, such as one through a client.
+const FIRM_TERM: Duration = Duration::from_secs(20);
 
 /// For so long a change waits for a row that only lingers with another transaction. In PostgreSQL it would not wait at all.
 const LINGERING_TERM: Duration = Duration::from_secs(5);
@@ -54,6 +56,9 @@ impl LockWaits {
     }
 
     /// The inner error is the statement's. After either, the caller must give up its place in the queue.
+    ///
+    /// A wait `is_for_replay` if an earlier step needs its row again, because it has lost or shared it. That is out of its
+    /// client's order, so a cycle through it is no client's deadlock, and only the replay fails, with a conflict.
     pub async fn wait(
         &self,
         shard: &Shard,
@@ -61,6 +66,7 @@ impl LockWaits {
         holder: &Holder,
         wanted: &Wanted,
         granted: &Notify,
+        is_for_replay: bool,
     ) -> Result<Result<(), SqlError>, Refusal> {
         let lock = match wanted.target {
             Target::Table(table) => ListedLock::Table(shard.id.0.clone(), table, wanted.mode),
@@ -74,6 +80,7 @@ impl LockWaits {
                 _ => NOWAIT_GRACE,
             };
         let (began, since, mut next_search) = (self.host.now(), self.host.wall_micros(), DEADLOCK_TIMEOUT);
+        let since = since + if is_for_replay && pages::active_format() >= 13 { GIVES_WAY } else { 0 };
         let timeout =
             part.statements.iter().map(|statement| statement.timeout.unwrap_or(Duration::MAX)).max();
         let waiting = self.shared.front.waits().begin(self.host.random());
@@ -96,7 +103,8 @@ impl LockWaits {
             shard.tip(now).map_err(|_| Cause::QueueMoved)?;
             for &(other, since) in &blockers {
                 // A merchant's rows must not be out for as long as it takes to replace some other node.
-                if other.node.map_or(now - since >= PASS_TERM, |node| self.peers.is_silent(node)) {
+                let term = if other.is_firm { FIRM_TERM } else { PASS_TERM };
+                if other.node.map_or(now - since >= term, |node| self.peers.is_silent(node)) {
                     holder.oust(other, wanted.target);
                 }
             }
@@ -104,10 +112,25 @@ impl LockWaits {
             let lingerers = holder.lingerers(wanted.target);
             let holding =
                 blockers.iter().filter(|(it, _)| it.node.is_some() && !lingerers.contains(&it.transaction));
-            let party =
-                |(it, _): &(Claimant, _)| Party { process: it.process, transaction: Some(it.transaction.0) };
+            // A whole transaction has another token on each shard, so only its session tells what it waits for elsewhere.
+            let party = |(it, _): &(Claimant, _)| Party {
+                process: it.process,
+                transaction: it.node.map(|_| it.transaction.0),
+            };
             let wait = LockWait { waiter, lock: lock.clone(), blockers: holding.map(party).collect(), since };
             waiting.show(wait.clone());
+            // A firm pass gives way at once, or each cycle through it would stop the row's whole queue for a second.
+            if blockers.iter().any(|&(other, since)| other.is_firm && now - since >= PASS_TERM) {
+                let all = tokio::select! {
+                    biased;
+                    () = granted.notified() => continue,
+                    all = self.on_all_nodes(PASS_TERM) => all,
+                };
+                for firm in blockers.iter().filter(|it| it.0.is_firm && party(it).may_wait_for(waiter, &all))
+                {
+                    holder.oust(firm.0, wanted.target);
+                }
+            }
             // A cycle that only the order of a queue closes is undone before any of its members gives up.
             if waited >= DEADLOCK_TIMEOUT / 4 && holder.is_only_behind_waiters(wanted.target) {
                 let all = tokio::select! {
@@ -132,6 +155,9 @@ impl LockWaits {
                 if has_ended {
                     holder.oust(foremost, wanted.target);
                 } else if earlier.is_some_and(|earlier| wait.closes_cycle(&earlier, &all)) {
+                    if is_for_replay {
+                        return Err(Cause::Conflict.into());
+                    }
                     let detail =
                         format!("Process {} waits for {:?}.", waiter.process, wait.blocking_processes());
                     return Ok(Err(

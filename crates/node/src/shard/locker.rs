@@ -17,7 +17,7 @@ use protocol::Tip;
 
 use super::{
     lock::Guard,
-    passing::may_pass_a_lock,
+    passing::{Passing, may_pass_a_lock},
     run::{Change, Effort, Ran, Runner},
     state::Shard,
     uploads::Uploads,
@@ -88,6 +88,17 @@ impl Job {
 
     fn explain(&self, refusal: Refusal) -> Refusal {
         if self.effort.passing.is_some() { refusal.after_a_wait() } else { refusal }
+    }
+
+    /// Has its rehearsal take a firm pass on each of its rows. It takes over those of an `earlier` one.
+    pub fn insist(&mut self, host: &Host, shard: &Shard, earlier: Option<Self>) {
+        let kept = earlier.and_then(|it| it.effort.passing);
+        let passing = kept.unwrap_or_else(|| Box::new(Passing::new(host, shard, &self.part)));
+        self.effort.passing.insert(passing).insist();
+    }
+
+    fn waits_for_rows(&self) -> u32 {
+        self.effort.passing.as_ref().map_or(0, |it| it.waits())
     }
 
     fn lock_wait(&self, wait: Wait) -> Wait {
@@ -186,6 +197,7 @@ impl Locker {
             shard.await_write_rate(&self.host, &job.part).await?;
         }
         job.has_rehearsed = true;
+        let waits = job.waits_for_rows();
         // A run in place that has its pages shows whether it needs a thread, for which its patience is limited.
         let (mut began, mut tip, mut era) = (self.host.now(), shard.tip(self.host.now())?, shard.era());
         let (part, goal) = (&job.part.clone(), job.goal);
@@ -209,7 +221,7 @@ impl Locker {
             Err(refusal) => return Err(refusal),
         }
         // One that has waited for a row must not be refused for being late, as a brief one would be.
-        let least = if job.effort.passing.is_some() { ROW_WAIT } else { Duration::ZERO };
+        let least = if job.waits_for_rows() > waits { ROW_WAIT } else { Duration::ZERO };
         Ok(if job.is_slow() { self.host.now() - began } else { least })
     }
 

@@ -24,6 +24,7 @@ pub mod notifier;
 pub mod open;
 pub mod overlay;
 pub mod passing;
+pub mod past_holders;
 pub mod pins;
 pub mod placement;
 pub mod purge;

@@ -22,7 +22,12 @@ use crate::rpc::{
 
 pub fn claimant(part: &Part, goal: Goal) -> Claimant {
     let node = part.claim.filter(|_| part.keeps_locks(goal)).map(|claim| claim.node);
-    Claimant { transaction: part.interactive.unwrap_or(Token(0)), process: part.terms.process, node }
+    Claimant {
+        transaction: part.interactive.unwrap_or(Token(0)),
+        process: part.terms.process,
+        node,
+        is_firm: false,
+    }
 }
 
 pub fn locking(shard: &Shard, part: &Part, goal: Goal, passing: Option<&Passing>) -> Locking {
@@ -34,7 +39,8 @@ pub fn locking(shard: &Shard, part: &Part, goal: Goal, passing: Option<&Passing>
     let locks = shard
         .row_locks
         .get()
-        .filter(|locks| locks.has_others_than(part.interactive) && part.terms.as_of.is_none());
+        .filter(|locks| passing.is_some_and(|it| it.by.is_firm) || locks.has_others_than(part.interactive))
+        .filter(|_| part.terms.as_of.is_none());
     let is_taken = locks.cloned().map(|locks| {
         let by = passing.map_or_else(|| claimant(part, goal), |passing| passing.by);
         // A worker that skips those too finds a free job in a settled version, and need not wait for the tip to settle.
@@ -42,7 +48,7 @@ pub fn locking(shard: &Shard, part: &Part, goal: Goal, passing: Option<&Passing>
         Arc::new(move |wanted: &Wanted| {
             locks.is_taken(by, wanted)
                 || wanted.if_locked == IfLocked::Skip
-                    && unsettled.as_ref().is_some_and(|it| locks.is_unsettled(wanted.target, it))
+                    && unsettled.as_ref().is_some_and(|it| locks.past_holders.is_unsettled(wanted.target, it))
         }) as IsTaken
     });
     let refused = passing.map(|it| it.refused.clone()).unwrap_or_default();
@@ -60,11 +66,24 @@ pub fn may_pass_a_lock(shard: &Shard, part: &Part, footprint: &Footprint) -> boo
     })
 }
 
+/// After so many, the rows that it has waited for may keep being taken again while it waits for the next.
+const WAITS_BEFORE_FIRM: u32 = 2;
+/// No tenant is charged for them. Beyond these, it gets one only on each row that it has waited for.
+const MOST_FIRM_PASSES: usize = 1000;
+
+/// A lock that a run has found taken.
+pub struct Obstacle {
+    pub wanted: Wanted,
+    /// The index of the statement that wants it. `None` stands for an earlier step.
+    pub statement: Option<usize>,
+    pub has_handlers: bool,
+}
+
 pub struct Passing {
+    waits: u32,
     by: Claimant,
     passes: Arc<Holder>,
-    /// With whether stored code might catch its error.
-    in_the_way: Option<(Wanted, bool)>,
+    in_the_way: Option<Obstacle>,
     /// See [`Locking::refused`].
     refused: Vec<Wanted>,
     /// Why it waits no more.
@@ -78,24 +97,48 @@ impl Passing {
         Self {
             by: Claimant { transaction, ..claimant(part, Goal::Commit) },
             passes,
+            waits: 0,
             in_the_way: None,
             refused: Vec::new(),
             failure: None,
         }
     }
 
+    /// Its next run begins to take firm passes, in its own order.
+    pub fn insist(&mut self) {
+        if !std::mem::replace(&mut self.by.is_firm, true) {
+            self.leave();
+        }
+    }
+
+    pub fn waits(&self) -> u32 {
+        self.waits
+    }
+
+    /// If it is firm, takes passes on what a run has wanted, in order, up to the first that it must wait for.
+    pub fn secure(&self, shard: &Shard, footprint: &Footprint) {
+        if let Some(locks) = shard.row_locks.get().filter(|_| self.by.is_firm && self.failure.is_none()) {
+            let wanted = footprint.locks().filter(|it| it.if_locked != IfLocked::Skip).take(MOST_FIRM_PASSES);
+            wanted.take_while(|it| locks.grant_if_free(self.by, it)).for_each(drop);
+        }
+    }
+
     /// A run has found this lock taken. Returns its statement's error, unless it is to wait.
-    pub fn meet(&mut self, wanted: Wanted, may_catch: bool) -> Option<SqlError> {
-        self.in_the_way = self.failure.is_none().then_some((wanted, may_catch));
+    pub fn meet(&mut self, obstacle: Obstacle) -> Option<SqlError> {
+        self.in_the_way = self.failure.is_none().then_some(obstacle);
         self.failure.clone()
     }
 
     pub async fn wait(&mut self, waits: &LockWaits, shard: &Shard, part: &Part) -> Result<(), Refusal> {
-        if let Some((wanted, may_catch)) = self.in_the_way.take()
+        self.waits += 1;
+        if self.waits > WAITS_BEFORE_FIRM && !self.by.is_firm {
+            self.insist();
+        } else if let Some(Obstacle { wanted, statement, has_handlers }) = self.in_the_way.take()
             && let Asked::Queued(granted) = self.passes.ask(self.by, &wanted, LAST_STEP)
-            && let Err(error) = waits.wait(shard, part, &self.passes, &wanted, &granted).await?
+            && let Err(error) =
+                waits.wait(shard, part, &self.passes, &wanted, &granted, statement.is_none()).await?
         {
-            match may_catch && error.state == SqlState::LOCK_NOT_AVAILABLE {
+            match has_handlers && statement.is_some() && error.state == SqlState::LOCK_NOT_AVAILABLE {
                 true => self.refused.push(wanted),
                 false => self.failure = Some(error),
             }

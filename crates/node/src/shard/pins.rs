@@ -19,6 +19,7 @@ use sql::{Reclaim, Reservation};
 use super::{
     bequests::Bequests,
     overlay::Overlay,
+    past_holders::Watch,
     readers::{Reader, Readers},
     row_locks::Holder,
     state::Shard,
@@ -53,6 +54,7 @@ pub struct Pin {
     pub overlay: Overlay,
     /// All of a transaction's pins on a shard share them, so they end with the last.
     pub locks: Option<Arc<Holder>>,
+    pub watch: Option<Arc<Watch>>,
     pub basis: Basis,
     /// Its version was rebuilt from history, so nothing keeps its pages beyond the retention.
     pub is_rebuilt: bool,
@@ -135,6 +137,7 @@ impl Pins {
             base,
             overlay,
             locks: None,
+            watch: None,
             basis,
             is_rebuilt: false,
             used_at,

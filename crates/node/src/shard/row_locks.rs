@@ -4,7 +4,7 @@
 //! alone, and losing one costs its holder a 40001.
 //!
 //! A transaction that ends with the run at hand holds nothing. If it has to wait, it is given a *pass*, which keeps the
-//! next holder out while it runs again.
+//! next holder out while it runs again. One that keeps losing its rows so is given *firm* passes on all of them.
 //!
 //! A row that SKIP LOCKED has taken and ROLLBACK TO has *given back* keeps nobody waiting, but other workers go on skipping it.
 //! COMMIT compares that answer too, so if one of them did the job, the giver would fail after it had done its next one.
@@ -13,7 +13,7 @@
 //! it, but whoever changes it waits for a while, and then goes on without an error.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::BTreeSet,
     ops::Range,
     sync::{
         Arc, Weak,
@@ -30,10 +30,9 @@ use sql::{
 };
 use tokio::sync::Notify;
 
+use super::past_holders::PastHolders;
 use crate::rpc::plan::{Bequest, Claim, Granted, Token};
 
-/// Of a busy shard, a few bucket round trips' worth.
-const REMEMBERED_COMMITS: usize = 256;
 /// So many of those in a waiter's way are named.
 const MOST_BLOCKERS: usize = 32;
 
@@ -43,6 +42,8 @@ pub struct Claimant {
     pub process: u32,
     /// Its session's. `None` if it wants only passes.
     pub node: Option<IncarnationId>,
+    /// Its passes last until it has those of its other shards too.
+    pub is_firm: bool,
 }
 
 #[derive(Clone)]
@@ -121,10 +122,6 @@ type Requests = Vec<(Target, usize)>;
 struct State {
     queues: Map<Target, Vec<Entry>>,
     holders: Map<Token, (Weak<Holder>, Requests)>,
-    /// What the latest commits had locked, each with the version that it built on.
-    committed: VecDeque<(Target, Option<u32>, Version)>,
-    /// For each table, the latest such version for which some of that has been dropped. `None` stands for any table.
-    forgotten: Map<Option<u32>, Version>,
     waits: u64,
 }
 
@@ -150,6 +147,7 @@ impl State {
 pub struct RowLocks {
     state: Mutex<State>,
     is_in_use: AtomicBool,
+    pub past_holders: Arc<PastHolders>,
 }
 
 /// One transaction's locks on one shard. They end when this is dropped.
@@ -207,6 +205,17 @@ impl RowLocks {
         })
     }
 
+    /// Gives a pass, unless that would have to wait.
+    pub fn grant_if_free(&self, by: Claimant, wanted @ &Wanted { target, mode, .. }: &Wanted) -> bool {
+        let State { queues, holders, .. } = &mut *self.state.lock();
+        let (queue, entry) = (queues.entry(target).or_default(), Entry::new(by, wanted, LAST_STEP));
+        if !is_held(queue, by, mode) && obstacles(queue, 0, &entry, target).next().is_none() {
+            queue.push(entry);
+            holders.entry(by.transaction).or_default().1.push((target, LAST_STEP));
+        }
+        is_held(queue, by, mode)
+    }
+
     pub fn holder(&self, transaction: Token) -> Option<Arc<Holder>> {
         self.is_in_use.load(SeqCst).then(|| self.state.lock().holders.get(&transaction)?.0.upgrade())?
     }
@@ -239,12 +248,7 @@ impl RowLocks {
         let table_of = |target| state.queues.get(target)?.iter().find_map(|entry| entry.table);
         let locked =
             asked.map(|it| (it.0, table_of(&it.0))).chain(passed.map(|it| (it.target, Some(it.table))));
-        for (target, table) in locked.filter(|it| matches!(it.0, Target::Row(_))) {
-            if state.committed.len() == REMEMBERED_COMMITS {
-                state.forgotten.extend(state.committed.pop_front().map(|(_, table, base)| (table, base)));
-            }
-            state.committed.push_back((target, table, version));
-        }
+        self.past_holders.add(locked, version);
         transaction.inspect(|&transaction| state.release(transaction, ALL_STEPS, |_, _| false));
     }
 
@@ -264,24 +268,6 @@ impl RowLocks {
         }
         all.values_mut().for_each(|it| it.granted.sort_by_key(|it| it.step));
         all.into_values().collect()
-    }
-
-    /// Whether it was locked by a commit that is still on its way to the bucket.
-    pub fn is_unsettled(&self, target: Target, settled_to_tip: &Range<Version>) -> bool {
-        self.state
-            .lock()
-            .committed
-            .iter()
-            .any(|(locked, _, base)| *locked == target && settled_to_tip.contains(base))
-    }
-
-    /// The version that the latest holder of any of these built its commit on. A mere suspicion counts only in the tables in
-    /// which the asker takes turns.
-    pub fn last_commit_of(&self, targets: &Set<Target>, takes_turns_in: &Set<u32>) -> Option<Version> {
-        let state = self.state.lock();
-        let known = state.committed.iter().rfind(|it| targets.contains(&it.0)).map(|it| it.2);
-        let tables = takes_turns_in.iter().flat_map(|&table| [Some(table), None]);
-        known.or_else(|| tables.filter_map(|table| state.forgotten.get(&table).copied()).max())
     }
 }
 

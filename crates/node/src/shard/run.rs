@@ -19,7 +19,7 @@ use values::{SqlError, SqlState};
 use super::{
     earlier::Earlier,
     lock_waits::LockWaits,
-    passing::{Passing, locking, may_pass_a_lock},
+    passing::{Obstacle, Passing, locking, may_pass_a_lock},
     pins::Pins,
     state::{Shard, Tenure, UnloggedUploads},
     streams::Ground,
@@ -53,9 +53,8 @@ pub struct Ran {
     pub footprint: Box<Footprint>,
     /// From the image that it ran on, if that was worked out on the run's own thread.
     delta: Option<Difference>,
-    /// The first lock that its answers list, with the index of its statement, and whether that has handlers. `None` stands
-    /// for an earlier step.
-    first_lock: Option<Box<(Option<usize>, Wanted, bool)>>,
+    /// The first lock that its answers list.
+    first_lock: Option<Box<Obstacle>>,
     round: sql::feed::Round,
 }
 
@@ -390,18 +389,19 @@ impl Runner {
     ) -> Result<Ran, Refusal> {
         let stop = match performed {
             Ok(mut ran) => {
+                effort.passing.iter().for_each(|passing| passing.secure(shard, &ran.footprint));
                 if let Some(first) = ran.first_lock.take().filter(|_| !part.keeps_locks(goal)) {
                     // It has lost what it held here. To wait for that again would be out of its order, and could deadlock.
                     let holds_nothing = || shard.row_locks_of(part).is_none_or(|holder| holder.count() == 0);
-                    if first.0.is_none() && part.course.stops_writers && holds_nothing() {
+                    if first.statement.is_none() && part.course.stops_writers && holds_nothing() {
                         return Err(Cause::Conflict.into());
                     }
                     let passing =
                         effort.passing.get_or_insert_with(|| Box::new(Passing::new(&self.host, shard, part)));
-                    match (passing.meet(first.1, first.2 && first.0.is_some()), first.0) {
-                        (None, _) => return Err(Need::Row.into()),
-                        (Some(error), Some(index)) => ran.fail_at(index, error),
-                        (Some(error), None) => return Err(error.into()),
+                    match (first.statement, passing.meet(*first)) {
+                        (_, None) => return Err(Need::Row.into()),
+                        (Some(index), Some(error)) => ran.fail_at(index, error),
+                        (None, Some(error)) => return Err(error.into()),
                     }
                 }
                 if goal == Goal::Commit {
@@ -624,12 +624,29 @@ fn perform(
         return perform_once(run, round, image, earlier.overlay.as_ref(), part, options);
     }
     let findings = Arc::<Mutex<sql::locks::Findings>>::default();
+    let judged = |keeps_rows, findings: &Arc<_>| {
+        let locking = sql::locks::Locking {
+            keeps_rows,
+            findings: Some(Arc::clone(findings)),
+            ..options.locking.clone()
+        };
+        RunOptions { locking, cancel: options.cancel.clone(), ..options }
+    };
+    // A running total is another one now, but not because of the job that has come.
+    let is_explained = |findings: &sql::locks::Findings| {
+        let Some((snapshot, _)) = earlier.searched.as_deref() else { return Ok(false) };
+        let without =
+            engine.without_passed_rows(findings, [snapshot, image], &options).map_err(Halt::Stopped)?;
+        let (control, steps) = (Arc::default(), Part { statements: Vec::new(), ..part.clone() });
+        let options = RunOptions { last: false, ..judged(true, &control) };
+        perform_once(run, round, &without.ok_or(Halt::Conflict)?, None, &steps, options)?;
+        Ok(findings.is_explained_by(&control.lock()))
+    };
     let attempt = |keeps_rows| {
-        let locking =
-            sql::locks::Locking { keeps_rows, findings: Some(findings.clone()), ..options.locking.clone() };
-        let own = RunOptions { locking, cancel: options.cancel.clone(), ..options };
-        let ran = perform_once(run, round, image, None, part, own)?;
-        let stands = earlier.excuses(&findings.lock(), engine, image, &options).map_err(Halt::Stopped)?;
+        let ran = perform_once(run, round, image, None, part, judged(keeps_rows, &findings))?;
+        let findings = findings.lock();
+        let stands = earlier.excuses(&findings, engine, image, &options).map_err(Halt::Stopped)?
+            && (!findings.needs_explaining() || is_explained(&findings)?);
         stands.then_some(ran).ok_or(Halt::Conflict)
     };
     match attempt(false) {
@@ -665,7 +682,8 @@ fn perform_once(
             other => Halt::Stopped(other),
         })?;
     let lock_of = |(at, answer): (usize, &sql::Answer)| {
-        Some(Box::new((at.checked_sub(earlier.len()), *answer.locks.first()?, answer.guarded.is_some())))
+        let (statement, has_handlers) = (at.checked_sub(earlier.len()), answer.guarded.is_some());
+        Some(Box::new(Obstacle { wanted: *answer.locks.first()?, statement, has_handlers }))
     };
     let stands = |(at, _): &(usize, _)| earlier.get(*at).is_none_or(|step| !step.is_undone);
     let first_lock = answers.iter().chain(unanswered.as_deref()).enumerate().filter(stands).find_map(lock_of);

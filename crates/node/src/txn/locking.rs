@@ -13,6 +13,10 @@
 //!
 //! Two transactions can lead in opposite orders, and each then holds the lock that the other needs. So leaders that are
 //! about as slow go in the usual order. Otherwise the first to give up lets the other through, and waits longer next time.
+//!
+//! **Locked rows** are waited for in a rehearsal too. If others keep taking them in between, the transaction *insists*: its
+//! parts rehearse in the client's order, and each keeps its rows while the rest get theirs. A part gives a row up
+//! to whoever would otherwise deadlock, so they go round until none has had to wait. That brings them into the lockers' order.
 
 use std::{cmp::Reverse, pin::pin, sync::Arc, time::Duration};
 
@@ -42,6 +46,10 @@ const ATTEMPTS: usize = 64;
 const ORDERLY_ATTEMPTS: usize = 4;
 /// A leader gets more time after each of so many overruns, so that it outwaits a rival that has had fewer.
 const COUNTED_OVERRUNS: u32 = 2;
+/// A transaction that has met locked rows insists once a rehearsal has been in vain, and it has taken this long.
+const INSISTS_AFTER: Duration = Duration::from_millis(500);
+/// After so many it tries for the locks anyway.
+const INSISTENT_ROUNDS: usize = 16;
 /// Each lock is chosen from so many parts. A transaction may have thousands.
 const RECONSIDERED: usize = 16;
 
@@ -177,7 +185,7 @@ impl Locking {
         cancel: &Cancel,
         behind_rows: &mut Option<Arc<()>>,
     ) -> Result<Locks<'_>, Refusal> {
-        let mut has_rehearsed = false;
+        let (began, mut has_rehearsed) = (self.host.now(), false);
         for attempt in 1..=ATTEMPTS {
             plan.parts.iter().try_for_each(|part| self.router.spare_suspect(&part.shard))?;
             if let Some(part) = plan.parts.iter().find(|part| self.is_unreachable(&part.shard)) {
@@ -186,7 +194,13 @@ impl Locking {
             let (first_token, renewed_at) = (self.host.random(), self.host.now());
             let (held, rehearsed) = (Vec::with_capacity(plan.parts.len()), Vec::new());
             let mut locks = Locks { locking: self, held, rehearsed, used: false, first_token, renewed_at };
-            if progress.iter().any(|part| part.must_rehearse) {
+            if has_rehearsed
+                && behind_rows.is_some()
+                && self.host.now() - began >= INSISTS_AFTER
+                && pages::active_format() >= 13
+            {
+                Box::pin(self.insist(plan, progress, &mut locks, cancel)).await?;
+            } else if progress.iter().any(|part| part.must_rehearse) {
                 let wait = self.wait(Waiter::First, deadline, progress);
                 Box::pin(self.rehearse(plan, progress, wait, &mut locks, cancel)).await?;
                 // We may have stood in for an owner that is back. From here, its whole backlog would hold a busy
@@ -260,6 +274,35 @@ impl Locking {
             let Reply::Rehearsed(took) = reply else { return Err(Refusal::unexpected(reply)) };
             (progress[index].took, progress[index].must_rehearse) = (took, false);
             locks.rehearsed.push((node, locks.token(index)));
+        }
+        Ok(())
+    }
+
+    async fn insist(
+        &self,
+        plan: &Plan,
+        progress: &mut [Progress],
+        locks: &mut Locks<'_>,
+        cancel: &Cancel,
+    ) -> Result<(), Refusal> {
+        for _ in 0..INSISTENT_ROUNDS {
+            let mut has_waited = false;
+            for (index, (part, progress)) in plan.parts.iter().zip(&mut *progress).enumerate() {
+                let task = Task::Insist(self.bid(plan, index, locks, Wait::new(Waiter::First).to_finish()));
+                let asking = self.router.ask_owner(&part.shard, task, part.creates, cancel);
+                let (node, reply) = locks.renew_until(asking, || false).await??;
+                let Reply::Rehearsed(took) = reply else { return Err(Refusal::unexpected(reply)) };
+                has_waited |= took == ROW_WAIT;
+                (progress.took, progress.must_rehearse) = (progress.took.max(took), false);
+                // With its rows in hand it is brief.
+                progress.leads &= progress.took != ROW_WAIT;
+                if !locks.rehearsed.contains(&(node, locks.token(index))) {
+                    locks.rehearsed.push((node, locks.token(index)));
+                }
+            }
+            if !has_waited {
+                break;
+            }
         }
         Ok(())
     }

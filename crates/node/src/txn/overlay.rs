@@ -135,6 +135,10 @@ impl Overlays {
                 None => on(self.joint_snapshots.version_in_effect(shard).await?),
             };
             pin.locks = locks.take();
+            if pin.watch.is_none() && part.keeps_locks(Goal::Pin) {
+                pin.watch =
+                    Some(shard.row_locks.get_or_init(Arc::default).past_holders.watch(pin.base.version));
+            }
             let Some((image, mut ran)) = self
                 .health
                 .unless_canceled(cancel, pin!(self.run(shard, part, &pin, footing, &refused)))

@@ -81,6 +81,17 @@ impl Participant {
 
     /// Does the part's slow work with no lock, and keeps the result for [`Self::lock`].
     pub async fn rehearse(&self, shard: &Shard, bid: Bid) -> Result<Reply, Refusal> {
+        self.rehearse_as(shard, Job::to_prepare(&bid.part, bid.goal), bid).await
+    }
+
+    /// The same, but the part keeps its rows until then.
+    pub async fn insist(&self, shard: &Shard, bid: Bid) -> Result<Reply, Refusal> {
+        let mut job = Job::to_prepare(&bid.part, bid.goal);
+        job.insist(&self.host, shard, self.holds.take_rehearsal(bid.hold));
+        self.rehearse_as(shard, job, bid).await
+    }
+
+    async fn rehearse_as(&self, shard: &Shard, mut job: Job, bid: Bid) -> Result<Reply, Refusal> {
         bid.term.inspect(|&term| self.log.name_ahead(term));
         // Slow work under the lock is about to move the tip, and our coordinator could not wait for it later.
         let began = self.host.now();
@@ -92,7 +103,7 @@ impl Participant {
         if let Some(earlier) = nearest.filter(|it| Some(it.txn().term) < bid.term) {
             self.host.timeout(bid.wait.patience, earlier.wait()).await.ok_or(Cause::LockBusy)?;
         }
-        let (_admitted, mut job) = (self.admit(&bid).await?, Job::to_prepare(&bid.part, bid.goal));
+        let _admitted = self.admit(&bid).await?;
         let took = self.locker.rehearse(shard, &mut job, bid.wait.after(self.host.now() - began)).await?;
         self.holds.keep_rehearsal(bid.hold, bid.coordinator, job, self.host.now());
         Ok(Reply::Rehearsed(took))

@@ -46,17 +46,43 @@ fn a_worker_adds_to_a_row_that_others_add_to() {
     }
 }
 
+/// An urgent job comes or becomes ready, and the total changes. Only what the urgent job has gone into may conflict.
 #[test]
-#[should_panic(expected = "40001")]
-fn known_bug_a_worker_with_a_running_total_conflicts() {
-    on_three_nodes(async |cluster| {
-        let (mut worker, mut producer) =
-            two_after(cluster, &format!("{JOBS}; INSERT INTO jobs VALUES (5)")).await;
-        worker.say(&format!("BEGIN; {NEXT_JOB}")).await;
-        producer.say("INSERT INTO jobs VALUES (1); UPDATE balance SET cents = cents + 1").await;
-        worker.say("INSERT INTO noise SELECT cents + id FROM jobs, balance WHERE id = 5").await;
-        assert_eq!(worker.say("COMMIT").await, "");
-    });
+fn a_worker_keeps_a_running_total_but_stores_nothing_of_a_job_that_it_passed() {
+    let own = "(SELECT id FROM jobs WHERE id = 5)";
+    let works = [
+        (format!("UPDATE total SET sum = sum + {own} WHERE id = 1"), "6"),
+        (format!("INSERT INTO total SELECT 9, sum + {own} FROM total WHERE id = 1"), "6"),
+        (format!("INSERT INTO total VALUES (2, {own}) ON CONFLICT (id) DO UPDATE SET sum = total.sum + excluded.sum"), "6"),
+        ("INSERT INTO total SELECT 9, count(*) FROM jobs WHERE ready".into(), "40001"),
+        ("INSERT INTO total SELECT 9, sum + (SELECT sum(id) FROM jobs WHERE ready) FROM total WHERE id = 1".into(), "40001"),
+    ];
+    for queue in [
+        "(id int PRIMARY KEY, ready bool); CREATE INDEX ON jobs ((id * 2)) WHERE ready",
+        "(id int, ready bool)",
+        "(id numeric PRIMARY KEY, ready bool) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF jobs DEFAULT",
+    ] {
+        on_three_nodes(async |cluster| {
+            let set_up =
+                format!("CREATE TABLE total (id int PRIMARY KEY, sum float8); CREATE TABLE jobs {queue}");
+            let (mut worker, mut producer) = two_after(cluster, &set_up).await;
+            for urgent in ["INSERT INTO jobs VALUES (1, true)", "UPDATE jobs SET ready = true WHERE id = 2"] {
+                for (work, expected) in &works {
+                    let reset = "DELETE FROM jobs; DELETE FROM total; INSERT INTO total VALUES (1, 0); \
+                        INSERT INTO jobs VALUES (2, false), (5, true)";
+                    assert_eq!(producer.say(reset).await, "");
+                    let claim =
+                        "BEGIN; SELECT id FROM jobs WHERE ready ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+                    assert_eq!([worker.say(claim).await, worker.say(work).await], ["5", ""]);
+                    let add = format!("UPDATE total SET sum = 1; INSERT INTO total VALUES (2, 1); {urgent}");
+                    assert_eq!(producer.say(&add).await, "");
+                    let told = worker.say("COMMIT; SELECT max(sum) FROM total").await;
+                    assert_eq!(told, *expected, "{queue}: {urgent}: {work}");
+                    assert_eq!(producer.say("SELECT count(*) FROM jobs WHERE ready").await, "2");
+                }
+            }
+        });
+    }
 }
 
 /// Each way to reserve as many units as are ordered, with each way to bill for them. The order is raised before COMMIT.
@@ -194,5 +220,18 @@ fn a_worker_needs_no_key_of_a_job_that_another_has_done() {
             [other.say("UPDATE jobs SET id = 1 WHERE id = 5; COMMIT").await, worker.say("COMMIT").await],
             ["", ""]
         );
+    });
+}
+
+#[test]
+#[should_panic(expected = "40001")]
+fn known_bug_a_worker_with_a_running_total_and_a_key_conflicts() {
+    on_three_nodes(async |cluster| {
+        let (mut worker, mut producer) =
+            two_after(cluster, &format!("{JOBS}; INSERT INTO jobs VALUES (5)")).await;
+        worker.say("BEGIN; SELECT id FROM jobs WHERE pg_try_advisory_xact_lock(id) LIMIT 1").await;
+        producer.say("INSERT INTO jobs VALUES (1); UPDATE balance SET cents = cents + 1").await;
+        worker.say("INSERT INTO noise SELECT cents + id FROM jobs, balance WHERE id = 5").await;
+        assert_eq!(worker.say("COMMIT").await, "");
     });
 }

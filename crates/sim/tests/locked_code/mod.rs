@@ -1,6 +1,7 @@
 //! Locks where they meet stored code, errors, deferred work and the second run at COMMIT.
 
 mod claims;
+mod cycles;
 
 use futures::join;
 use lab::client::{Connection, Login};
@@ -556,8 +557,7 @@ fn a_claim_that_its_client_has_not_seen_follows_the_data_at_commit() {
 }
 
 #[test]
-#[should_panic(expected = "the payment has not had its turn")]
-fn known_bug_a_whole_payment_across_databases_starves_behind_lockers() {
+fn a_whole_payment_across_databases_gets_its_turn_behind_lockers() {
     on_three_nodes(async |cluster| {
         let rows = Vec::from_iter((0..8).map(|id| (["shop", "mill"][id % 2], id)));
         let create = |name| format!("CREATE TABLE {name}.public.t AS SELECT generate_series(0, 7) id, 0 n");
@@ -758,6 +758,33 @@ fn a_change_of_a_keys_type_waits_for_the_locks_on_its_rows() {
 }
 
 #[test]
+fn a_whole_payment_that_insists_on_its_rows_deadlocks_nobody() {
+    on_three_nodes(async |cluster| {
+        let (tables, end) =
+            (["shop", "mill"].map(|it| format!("{it}.public.balance")), cluster.world.now() + 30 * SECOND);
+        let work = async |number: usize| {
+            let mut client = Client::new(cluster, number).await;
+            let [first, second] =
+                tables.each_ref().map(|it| format!("UPDATE {it} SET cents = cents + 1 RETURNING 'ok'"));
+            while cluster.world.now() < end {
+                if number < 2 {
+                    let began = cluster.world.now();
+                    assert_eq!(client.say(&format!("{second}; {first}")).await, "ok");
+                    assert!(cluster.world.now() - began < 15 * SECOND, "{:?}", cluster.world.now() - began);
+                } else {
+                    for sql in [format!("BEGIN; {first}"), second.clone()] {
+                        assert_eq!(client.say(&sql).await, "ok");
+                        cluster.sleep(cluster.dice.up_to(SECOND)).await;
+                    }
+                    assert_eq!(client.say("COMMIT").await, "");
+                }
+            }
+        };
+        futures::future::join_all((0..5).map(work)).await;
+    });
+}
+
+#[test]
 fn a_functions_own_lock_timeout_holds() {
     on_three_nodes(async |cluster| {
         let body = "PERFORM FROM balance FOR UPDATE";
@@ -837,13 +864,74 @@ fn waits_for_a_row_outlast_a_restart_of_its_owner() {
 }
 
 #[test]
-#[should_panic(expected = "an untouched row")]
-fn known_bug_locks_on_other_rows_fail_a_reader_that_locks_late() {
+fn locks_on_other_rows_do_not_fail_a_reader_that_locks_late() {
     on_three_nodes(async |cluster| {
         let set_up = format!("{JOBS}; INSERT INTO jobs SELECT generate_series(0, 300)");
         let (mut reader, mut worker) = two_after(cluster, &set_up).await;
         assert_eq!(reader.say("BEGIN; SELECT count(*) FROM jobs").await, "301");
         worker.say("DELETE FROM jobs WHERE id IN (SELECT id FROM jobs WHERE id > 0 FOR UPDATE)").await;
+        let told = reader.say("SELECT id FROM jobs WHERE id = 0 FOR UPDATE").await;
+        assert_eq!(told, "0", "it cannot lock an untouched row");
+    });
+}
+
+#[test]
+fn currval_is_not_stale_after_a_commit_that_drew_and_failed() {
+    on_three_nodes(async |cluster| {
+        let set_up = format!(
+            "CREATE SEQUENCE s; {};
+            CREATE CONSTRAINT TRIGGER late AFTER INSERT ON noise INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION late()",
+            function("late()", "trigger", "PERFORM nextval('s'); RAISE 'no'")
+        );
+        let (mut client, _) = two_after(cluster, &set_up).await;
+        for (earlier, last) in [
+            ("", "INSERT INTO noise VALUES (1)"),
+            ("", "BEGIN; INSERT INTO noise VALUES (1); COMMIT"),
+            ("", "DO $$ BEGIN INSERT INTO noise VALUES (1); COMMIT; END $$"),
+            ("BEGIN; INSERT INTO noise VALUES (1)", "COMMIT"),
+            ("BEGIN; TABLE noise", "INSERT INTO noise VALUES (1); COMMIT"),
+        ] {
+            let stale = client.say("SELECT nextval('s')").await.parse::<i64>().unwrap();
+            client.say(&format!("SELECT 1; {earlier}")).await;
+            assert_eq!(client.say(last).await, "P0001");
+            let told = client.say("SELECT currval('s')").await;
+            assert!(told == "0A000" || told.parse::<i64>().unwrap() > stale, "{earlier}, {last}: {told}");
+        }
+    });
+}
+
+/// The second count is more than an owner remembers.
+#[test]
+fn a_late_lock_shows_what_its_last_holder_did_however_many_came_since() {
+    for count in [300, 70_000] {
+        on_three_nodes(async |cluster| {
+            let set_up = format!("{JOBS}; INSERT INTO jobs SELECT generate_series(0, 7000)");
+            let (mut reader, mut worker) = two_after(cluster, &set_up).await;
+            assert_eq!(reader.say("BEGIN; TABLE noise").await, "");
+            worker.say("SELECT FROM jobs WHERE id = 0 FOR UPDATE; UPDATE balance SET cents = 7").await;
+            for _ in 0..10 {
+                let lock = format!("SELECT FROM jobs WHERE id BETWEEN 1 AND {count} / 10 FOR UPDATE");
+                assert_eq!(
+                    worker.say(&format!("{lock}; INSERT INTO jobs SELECT max(id) + 1 FROM jobs")).await,
+                    ""
+                );
+            }
+            assert_eq!(reader.say("SELECT id FROM jobs WHERE id = 0 FOR UPDATE").await, "0");
+            assert_eq!(reader.say("TABLE balance").await, "7");
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "an untouched row")]
+fn known_bug_very_many_locks_fail_a_reader_that_locks_late() {
+    on_three_nodes(async |cluster| {
+        let set_up = format!("{JOBS}; INSERT INTO jobs SELECT generate_series(0, 7000)");
+        let (mut reader, mut worker) = two_after(cluster, &set_up).await;
+        assert_eq!(reader.say("BEGIN; SELECT count(*) FROM noise").await, "0");
+        for _ in 0..10 {
+            worker.say("SELECT FROM jobs WHERE id > 0 FOR UPDATE; INSERT INTO noise VALUES (1)").await;
+        }
         let told = reader.say("SELECT id FROM jobs WHERE id = 0 FOR UPDATE").await;
         assert_eq!(told, "0", "it cannot lock an untouched row");
     });

@@ -6,7 +6,8 @@
 //! - its search has as many rows as it wants without it, so that only the choice among them is the first run's, or
 //! - another transaction has written that very row since, so that it counts as still locked.
 //!
-//! It then stands only if all that the transaction writes from the searched tables is [as it was](super::trace).
+//! It then stands only if all that the transaction writes from the searched tables is [as it was](super::trace), or as a third
+//! replay has it, on a copy in which nobody has written the passed rows.
 
 use std::{collections::BTreeMap, sync::Arc};
 

@@ -20,6 +20,9 @@ pub(super) enum Reliance {
     Contents,
 }
 
+/// A hash for a first run to remark, and why a replay must have the same, if it must.
+pub(super) type Witness = (u64, Option<Reliance>);
+
 #[derive(Clone, Default)]
 struct OfTable {
     id: Id,
@@ -148,12 +151,11 @@ impl Trace {
         }
     }
 
-    /// Hashes for a first run to remark, each with whether a replay must have the same.
-    pub fn witnesses(&self) -> impl Iterator<Item = (u64, bool)> {
+    pub fn witnesses(&self) -> impl Iterator<Item = Witness> {
         self.tables.iter().filter(|it| it.is_searched).flat_map(|it| {
             [
-                (hash_of(&(it.id, false, it.derived)), it.reliance.is_some()),
-                (hash_of(&(it.id, true, it.written)), it.reliance > Some(Reliance::Absence)),
+                (hash_of(&(it.id, false, it.derived)), it.reliance),
+                (hash_of(&(it.id, true, it.written)), it.reliance.filter(|&it| it > Reliance::Absence)),
             ]
         })
     }

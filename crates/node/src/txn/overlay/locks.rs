@@ -101,9 +101,8 @@ impl Overlays {
                     return Ok(Taken::Missed);
                 }
                 Asked::Queued(granted) => {
-                    if let Err(error) =
-                        Box::pin(self.runner.lock_waits.wait(shard, part, holder, &wanted, &granted)).await?
-                    {
+                    let wait = self.runner.lock_waits.wait(shard, part, holder, &wanted, &granted, false);
+                    if let Err(error) = Box::pin(wait).await? {
                         let may_catch =
                             answers[index].guarded.is_some() && error.state == SqlState::LOCK_NOT_AVAILABLE;
                         return Ok(if may_catch {
@@ -140,10 +139,10 @@ impl Overlays {
             false => {
                 // A row may stand for others, which its last holder has changed. So it counts even if it is the same itself.
                 // The tip of a busy shard would have to wait for the decisions of later payments too.
-                let after_holder = (locks
-                    .last_commit_of(&relied_on, &takes_turns_in)
-                    .filter(|&base| base >= pin.base.version))
-                .map(|base| shard.state.lock().history.first_after(base));
+                let after_holder = locks
+                    .past_holders
+                    .last_since(pin.base.version, &relied_on, &takes_turns_in)
+                    .map(|base| shard.state.lock().history.first_after(base));
                 let oldest = after_holder.as_ref().unwrap_or(&pin.base);
                 let needs_tip = has_waited && !relied_on.is_empty() && after_holder.is_none()
                     || oldest.version < tip.version

@@ -189,6 +189,8 @@ impl Notes {
         self.own.has_passed_free_row = true;
         if let Some(row) = row.filter(|_| is_doubtful) {
             findings.lock().doubtful.entry(wanted.target).or_insert_with(row);
+        } else {
+            findings.lock().pass(wanted.target, row);
         }
         true
     }
@@ -230,10 +232,22 @@ impl Notes {
         let trace = &mut self.footprint.trace;
         trace.end_statement(doings, has_probed);
         let mut witnesses = Vec::from_iter(trace.witnesses().filter(|_| has_probed || *may_write));
-        witnesses.extend(has_probed.then_some((doings.keys, self.own.has_passed_free_row)));
+        witnesses.extend(
+            has_probed.then_some((doings.keys, self.own.has_passed_free_row.then_some(Reliance::Rows))),
+        );
+        let findings =
+            self.locking.findings.clone().filter(|_| self.locking.keeps_rows && self.own.has_first_run);
         let mut is_same = true;
-        for (witness, counts) in witnesses {
-            is_same &= self.come_to(replay::name(&witness)) || !counts;
+        for (hash, reliance) in witnesses {
+            if self.come_to(replay::name(&hash)) {
+                continue;
+            }
+            let may_be_explained = reliance == Some(Reliance::Absence) && findings.is_some();
+            if let Some(mut findings) = findings.as_ref().map(|it| it.lock()) {
+                findings.novel.insert((self.own.seed, hash));
+                findings.unexplained.extend(may_be_explained.then_some((self.own.seed, hash)));
+            }
+            is_same &= reliance.is_none() || may_be_explained;
         }
         match self.own.replay.as_ref().filter(|_| self.own.has_first_run) {
             Some(replay) => is_same && !(self.own.has_passed_free_row && replay.has_taken_new_row),
