@@ -192,9 +192,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 
 | Area | Entry | Status |
 |---|---|---|
-| committing | [A deadlock without a visible cycle](bug-a-deadlock-without-a-visible-cycle.md) | open |
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
-| committing | [A whole payment across databases starves behind lockers](bug-a-whole-payment-starves-behind-lockers.md) | open |
 | committing | [Locks missed rows, and waits for them failed](bug-locks-missed-rows-and-waits-failed.md) | open |
 | committing | [Readers that write elsewhere halve a writer's commits](bug-readers-halve-a-writers-commits.md) | open |
 | committing | [Two single objects still stop databases that could do without them](bug-two-single-objects-still-stop-databases.md) | open |
@@ -233,6 +231,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A claim through a join conflicted, and other claims stored wrong bills](bug-a-claim-through-a-join-conflicts.md) | fixed |
 | committing | [A voter that had lost the bucket stalled bystanders twice](bug-a-cut-off-voter-was-waited-for-twice.md) | fixed |
 | committing | [Clients that waited for a damaged decision heard only "run it again"](bug-a-damaged-decision-is-not-named.md) | fixed |
+| committing | [A deadlock without a visible cycle](bug-a-deadlock-without-a-visible-cycle.md) | fixed |
 | committing | [A job that failed could never be recorded](bug-a-failed-job-could-not-be-recorded.md) | fixed |
 | committing | [A lock can be granted on a snapshot from before its last holder](bug-a-lock-is-granted-on-an-old-snapshot.md) | fixed |
 | committing | [A live transaction lost its locks after ten minutes](bug-a-lock-lapsed-after-ten-minutes.md) | fixed |
@@ -247,6 +246,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A sealer acted on the only copy of a decision](bug-a-sealer-acted-on-one-copy.md) | fixed |
 | committing | [A stall of 0.7 s refused payments that were sent whole](bug-a-short-stall-refused-payments.md) | fixed |
 | committing | [When a paused node came back, its busiest database's backlog stalled bystanders for over a second](bug-a-stand-in-coordinated-a-busy-database.md) | fixed |
+| committing | [A whole payment across databases starved behind lockers](bug-a-whole-payment-starves-behind-lockers.md) | fixed |
 | committing | [An upgrade failed the open transactions of workers](bug-an-upgrade-failed-open-workers.md) | fixed |
 | committing | [An answer matched no group, and its node panicked](bug-answer-matched-no-group.md) | fixed |
 | committing | [clock_timestamp() conflicted with itself](bug-clock-timestamp-conflicted-with-itself.md) | fixed |
@@ -498,6 +498,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [Deferred triggers and resumed procedures saw an earlier session](bug-commit-fired-triggers-in-a-stale-session.md) | fixed |
 | sessions | [COPY reported success and stored other rows than its file held](bug-copy-drops-rows.md) | fixed |
 | sessions | [COPY passed over a header without reading it](bug-copy-passed-over-a-header-unread.md) | fixed |
+| sessions | [`currval` was stale after a failed COMMIT](bug-currval-was-stale-after-a-failed-commit.md) | fixed |
 | sessions | [One merchant's cursors filled the cache's disk](bug-cursors-filled-the-cache-disk.md) | fixed |
 | sessions | [Debezium's incremental snapshot skipped a busy table](bug-debezium-skipped-a-busy-table.md) | fixed |
 | sessions | [Deferred triggers warned nobody](bug-deferred-triggers-warned-nobody.md) | fixed |
