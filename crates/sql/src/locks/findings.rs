@@ -67,7 +67,7 @@ impl RowName {
             let key = self.key.iter().take(tests.len()).cloned().collect();
             (table, (format!("FROM {} WHERE {}", layout::table(table), tests.join(" AND ")), key))
         };
-        catalog.downwards(named).into_iter().filter(|it| !it.is_partitioned()).map(|it| place(it)).collect()
+        catalog.downwards(named).into_iter().filter(|it| !it.is_partitioned()).map(place).collect()
     }
 
     /// What would make it as it is here, in another version of the database.
