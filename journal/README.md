@@ -60,6 +60,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | ownership | [A takeover in one round trip](takeover-in-one-round-trip.md) | replaced |
 | failover | [A second for bystanders, with room to spare](bystanders.md) | current |
 | failover | [Two nodes that are cut from each other talk through a third](detours.md) | current |
+| failover | [Fewer bytes before a takeover, and a way round a slow server](fewer-bytes-before-a-takeover.md) | current |
 | failover | [Open transactions follow their databases](following-a-database.md) | current |
 | failover | [A node is judged by its work, and by its peers](judged-by-its-work.md) | current |
 | failover | [One judge of a node's health](one-judge.md) | current |

@@ -170,7 +170,7 @@ Two more runs at the full size, on 32 and on 16 nodes, ended while the data was 
 ## The double restart has no margin left
 
 With a copy of each batch, the eight seeds of `--percent 1 --rounds twice --down-millis 4000` have longest outages of 26.8 to 29.8 s, and the last gives up two transactions. All eight passed on d564cdf0.
-That test keeps its seeds and its limit, but is now expected to fail in that seed: `known_bug_the_month_end_gives_up_when_every_node_restarts_twice`.
+That test was expected to fail in that seed, until [it had a margin again](fewer-bytes-before-a-takeover.md).
 
 We tried putting compaction off while takeovers queue. All eight then passed, but the mean stayed at 27.8 s. That was luck, so we did not keep it.
 The link is full from 12 s to 27 s after the kill, and about 9 MB of that is segments being read.

@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use host::{Host, WarningLimit};
+use host::{Host, TICK, WarningLimit};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -50,6 +50,10 @@ struct Shared {
     tasks: AtomicU64,
     last_fault: Mutex<Option<Fault>>,
     warnings: WarningLimit,
+}
+
+fn prefix_of(key: &str) -> u64 {
+    xxh3_64(key.split('/').next().unwrap_or(key).as_bytes())
 }
 
 impl Bucket {
@@ -100,7 +104,7 @@ impl Bucket {
     }
 
     pub(crate) fn request(&self, verb: Verb, key: &str, bytes: usize, keys: usize) -> Request {
-        let prefix = xxh3_64(key.split('/').next().unwrap_or(key).as_bytes());
+        let prefix = prefix_of(key);
         let folder = xxh3_64(key.rsplit_once('/').map_or(key, |(folder, _)| folder).as_bytes());
         Request { class: self.class, rank: self.rank, verb, prefix, folder, bytes, keys }
     }
@@ -218,6 +222,18 @@ impl Bucket {
     pub fn do_takeovers_lack_connections(&self) -> bool {
         let connections = &self.scheduler.state().admission.connections;
         connections.are_scarce() && connections.are_takeovers_queueing(self.host.now())
+    }
+
+    /// Whether `key` has a prefix that is slow by itself, and `other` has not.
+    pub fn is_slower(&self, key: &str, other: &str) -> bool {
+        let slow = &self.scheduler.state().admission.slow_prefixes;
+        slow.contains_key(&prefix_of(key)) && !slow.contains_key(&prefix_of(other))
+    }
+
+    pub async fn until_slower(&self, key: &str, other: &str) {
+        while !self.is_slower(key, other) {
+            self.host.sleep(TICK).await;
+        }
     }
 
     /// Whether the bucket refuses a second write to a key while the first is overdue.

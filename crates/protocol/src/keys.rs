@@ -23,7 +23,7 @@
 //! <hash>/roll/<incarnation>/<number>    what several points have in common; each is stored twice
 //! <hash>/milestone/<incarnation>/<position>   roughly where a log begins, should its point be lost
 //! <hash>/milestone/<incarnation>/<position>.copy   the first position whose batch has a copy
-//! <hash>/segment/<incarnation>/<id>     compacted stretches of log
+//! <hash>/segment/<incarnation>/<id>     compacted stretches of log; from format 13 most have a spare, .copy
 //! <hash>/decision/<incarnation>/<term>/<position>   decisions and seals
 //! <hash>/decision/<incarnation>/<term>/final   a copy of a sealed term's last decision
 //! <hash>/signpost/<folder>              roughly where a numbered folder now begins
@@ -91,7 +91,9 @@ pub(crate) fn parse(key: &str) -> Option<(&str, IncarnationId, u64)> {
     let number = match kind {
         "roll" => number_in(&folder(kind, owner, 0), key),
         "log" | "milestone" | "truncation" => number_in(&folder(kind, owner, 0), original(key)),
-        _ => u64::from_str_radix(name, 16).ok().filter(|&id| segment(owner, id) == key),
+        _ => u64::from_str_radix(original(name), 16)
+            .ok()
+            .filter(|&id| key == segment(owner, id) || key == spare_segment(owner, id)),
     };
     Some((kind, owner, number?))
 }
@@ -233,6 +235,11 @@ pub(crate) fn segment_folders(writer: IncarnationId) -> impl Iterator<Item = Str
 
 pub(crate) fn segment(writer: IncarnationId, id: u64) -> String {
     format!("{}{id:016x}", segments(writer, id % SEGMENT_PREFIXES))
+}
+
+/// It has the next prefix, and so is probably on another of the bucket's servers.
+pub(crate) fn spare_segment(writer: IncarnationId, id: u64) -> String {
+    format!("{}{id:016x}{COPY}", segments(writer, id.wrapping_add(1) % SEGMENT_PREFIXES))
 }
 
 /// The folder that holds all of a sequencer's terms.

@@ -1,6 +1,6 @@
 //! Settings that say when work is done. They affect latency and cost, and never correctness.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 #[derive(Clone, Debug)]
 pub struct Tuning {
@@ -18,6 +18,9 @@ pub struct Tuning {
     pub compact_every: Duration,
     /// The log is compacted early once it holds this many bytes, which bounds the memory that it takes.
     pub compact_bytes: usize,
+    /// A segment of this size gets a spare. A smaller one is soon read even from a slow server, and a larger one's
+    /// writer has no time.
+    pub spared_bytes: Range<usize>,
     /// How often a sequencer deletes its term's older objects. This bounds what a node must list to seal
     /// the term, to about 300 keys at the default window.
     pub trim_every: Duration,
@@ -36,6 +39,7 @@ impl Default for Tuning {
             carried_bytes: 60 << 10,
             compact_every: Duration::from_secs(2),
             compact_bytes: 64 << 20,
+            spared_bytes: 32 << 10..16 << 20,
             trim_every: Duration::from_secs(1),
             gaps_per_term: 2048,
             retention: Duration::from_secs(24 * 3600),

@@ -82,6 +82,10 @@ fn tuning(dice: &Dice) -> node::Tuning {
         tuning.protocol.batch_window = millis(dice.pick(&[1, 10, 10, 40]));
         tuning.protocol.positions_in_flight = dice.pick(&[1, 3, 16, 16]);
         tuning.protocol.carried_bytes = dice.pick(&[0, 1 << 10, 60 << 10, 60 << 10]);
+        // A storm's segments are small, so otherwise hardly any would have a spare.
+        if tuning.protocol.carried_bytes == 0 {
+            tuning.protocol.spared_bytes.start = 0;
+        }
         tuning.snapshot_after = dice.any_scale(millis(200), secs(10));
         tuning.snapshot_bytes = dice.pick(&[8 << 10, 8 << 20]);
         tuning.clean_up_after = soon();

@@ -11,7 +11,7 @@ use clap::Parser;
 use futures::future::{LocalBoxFuture, join_all, try_join_all};
 use lab::bucket::Capacity;
 use node::NodeId;
-use protocol::keys::DirectoryKey;
+use protocol::keys::{DirectoryKey, original};
 use sim::{Cluster, Effect, Halt, Requests, Restart, Setup, Story, Timeline, leases_of};
 
 type Play = fn(&Cluster) -> LocalBoxFuture<'_, Result<(), Halt>>;
@@ -70,8 +70,7 @@ fn the_month_end_gives_nothing_up_when_every_node_restarts() {
 
 /// The nodes take 11 s in all to accept connections, as they did when real ones missed the 30 s.
 #[test]
-#[should_panic(expected = "in seed 7, transactions waited for over 30 s")]
-fn known_bug_the_month_end_gives_up_when_every_node_restarts_twice() {
+fn the_month_end_gives_nothing_up_when_every_node_restarts_twice() {
     for seed in 0..8 {
         let timeline =
             restart_a_hundredth(&format!("--rounds twice --down-millis 4000 --round-limit 48 --seed {seed}"));
@@ -252,6 +251,58 @@ fn segments_avoid_a_slow_server() {
             // One shows that it is slow, and another may have been on its way.
             let more = stored.len() - before;
             expect(more <= 2, format!("{more} more segments went to the slow server"))
+        })
+    });
+}
+
+/// A hundred databases have their rows in a few segments, and the server of one of those becomes very slow.
+#[test]
+fn takeovers_read_a_spare_in_place_of_a_slow_segment() {
+    let with_spares = |setup: &mut Setup| {
+        prepare(setup);
+        setup.node.protocol.spared_bytes.start = 0;
+    };
+    holds(with_spares, 10, |cluster| {
+        Box::pin(async move {
+            let names = Vec::from_iter((0..100).map(|it| format!("m{it}")));
+            try_join_all(names.iter().map(|name| create(cluster, name, 20))).await?;
+            cluster.sleep(5 * SECOND).await;
+            let stored = cluster.bucket.keys("/segment/");
+            restart_all(cluster).await;
+            cluster.sleep(3 * SECOND).await;
+
+            let (spares, segments): (Vec<_>, Vec<_>) = stored.iter().partition(|&key| original(key) != key);
+            let is_beside_its_spare = |key: &str| spares.iter().any(|spare| original(spare) == key);
+            let segment = segments.into_iter().find(|key| !is_beside_its_spare(key)).ok_or(Halt::Astray)?;
+            let reads = Requests { about: segment.clone().leak(), ..Requests::default() };
+            let slow = cluster.bucket.impairments.add(reads, Effect::Delay(10 * SECOND));
+            for name in &names {
+                let sql = format!("SELECT 1 / (count(*) = 20)::int FROM {name}.notes");
+                let began = cluster.world.now();
+                ask(cluster, &sql).await?;
+                let took = cluster.world.now() - began;
+                expect(took < 4 * SECOND, format!("{name} took {took:?} to open"))?;
+            }
+            expect(slow.hits() > 0, "no takeover needed that segment".into())
+        })
+    });
+}
+
+#[test]
+fn a_spare_is_deleted_with_its_segment() {
+    let with_spares = |setup: &mut Setup| {
+        with_early_snapshots(setup);
+        setup.node.protocol.spared_bytes.start = 0;
+    };
+    holds(with_spares, 5, |cluster| {
+        Box::pin(async move {
+            create(cluster, "m", 20).await?;
+            cluster.sleep(5 * SECOND).await;
+            let stored = cluster.bucket.keys("/segment/");
+            expect(stored.iter().any(|key| original(key) != key), "there is no spare".into())?;
+            cluster.sleep(60 * SECOND).await;
+            let left = cluster.bucket.keys("/segment/");
+            expect(left.iter().all(|key| !stored.contains(key)), format!("{left:?} are left"))
         })
     });
 }

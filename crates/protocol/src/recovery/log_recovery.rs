@@ -34,7 +34,7 @@ use crate::{
         Entry,
         entry::Batch,
         read_lease, rolls,
-        segment::{self, Chunk},
+        segment::{self, Chunk, SegmentName},
         truncation::{self, TruncationPoint, Unread},
     },
 };
@@ -223,11 +223,14 @@ impl LogRecovery {
         let compact = move || {
             let counts =
                 |entry: &Entry| entry.prepare.is_none_or(|txn| decisions[&txn] != Some(Decision::Abort));
-            let frames = segment::frames(&batches, counts);
-            (!frames.is_empty()).then(|| segment::encode(id, &frames))
+            let parts = (0..).zip(segment::divide(segment::frames(&batches, counts)));
+            Vec::from_iter(parts.map(|(step, part)| segment::encode(id.wrapping_add(step), &part)))
         };
-        if let Some((name, index, body)) = self.host.offload(compact).await {
-            self.bucket.put(&keys::segment(writer, id), body).await;
+        let store = |(name, index, body): (SegmentName, _, _)| async move {
+            self.bucket.put(&keys::segment(writer, name.id), body).await;
+            (name, index)
+        };
+        for (name, index) in join_all(self.host.offload(compact).await.into_iter().map(store)).await {
             segments.push(name);
             indexes.push(index);
         }

@@ -6,7 +6,7 @@
 //! dozen segments at most. A segment is dropped once snapshots cover all that it holds. Large segments go
 //! straight to the top level, because a segment must stay in memory until its last merge.
 
-use std::{iter::repeat, sync::Arc, time::Duration};
+use std::{iter::repeat, ops::Range, sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class, Created, envelope};
 use futures::{FutureExt, future::join_all};
@@ -63,10 +63,14 @@ impl Avoided {
     }
 
     fn note_upload(&mut self, id: u64, bytes: usize, began: Instant, now: Instant) {
-        if now - began > LATE + Duration::from_secs_f64(bytes as f64 / SLOWEST_UPLOAD) {
+        if now - began > time_to_upload(bytes) {
             self.0[(id % keys::SEGMENT_PREFIXES) as usize] = now + AVOID_FOR;
         }
     }
+}
+
+fn time_to_upload(bytes: usize) -> Duration {
+    LATE + Duration::from_secs_f64(bytes as f64 / SLOWEST_UPLOAD)
 }
 
 struct Segment {
@@ -115,7 +119,11 @@ impl Compactor {
             hurried: Notify::new(),
             holdings_changed: Notify::new(),
         });
-        host.duty(compactor.clone().run(tuning.compact_every, tuning.compact_bytes));
+        host.duty(compactor.clone().run(
+            tuning.compact_every,
+            tuning.compact_bytes,
+            tuning.spared_bytes.clone(),
+        ));
         compactor
     }
 
@@ -155,11 +163,12 @@ impl Compactor {
         }
     }
 
-    async fn run(self: Arc<Self>, every: Duration, bytes: usize) {
+    async fn run(self: Arc<Self>, every: Duration, bytes: usize, spared: Range<usize>) {
         let (writer, mut avoided, mut rolls) = (self.log.writer(), Avoided::default(), Rolls::default());
         let (mut point, mut segments) = (TruncationPoint::default(), Vec::<Segment>::new());
         // With where the log began at each of the last two sweeps.
         let (mut sweep_at, mut swept) = (self.host.now() + SWEEP_EVERY, [Position(0); 2]);
+        let mut with_spares = Set::default();
         loop {
             let trim_at = segments.iter_mut().filter_map(|it| it.plan_trim(self.host.now())).min();
             tokio::select! {
@@ -202,10 +211,14 @@ impl Compactor {
             if is_same && all.count == *self.named.lock() && !rolls.is_due() {
                 continue;
             }
+            let mut spare = None;
             if let Some(body) = upload {
                 let (bytes, began) = (body.len(), self.host.now());
-                self.bucket.put(&keys::segment(writer, id), body).await;
+                self.bucket.put(&keys::segment(writer, id), body.clone()).await;
                 avoided.note_upload(id, bytes, began, self.host.now());
+                // On a full link, the spare would take its time from commits.
+                let has_room = self.host.now() - began <= time_to_upload(bytes);
+                spare = (spared.contains(&bytes) && has_room && truncation::has_copies()).then_some(body);
             }
 
             let mut next = TruncationPoint {
@@ -228,7 +241,9 @@ impl Compactor {
                 join_all(copies.iter().map(|copy| self.bucket.put(copy, roll.clone()))).await;
             }
             let dropped = point.segments.iter().filter(|name| !next.segments.contains(name));
-            let dropped: Vec<_> = dropped.map(|name| keys::segment(writer, name.id)).collect();
+            let spares = dropped.clone().filter(|name| with_spares.remove(&name.id));
+            let spares = spares.map(|name| keys::spare_segment(writer, name.id));
+            let dropped: Vec<_> = dropped.map(|name| keys::segment(writer, name.id)).chain(spares).collect();
             let body = envelope::wrap(&next);
             if self.bucket.create(&keys::truncation_point(writer, next.number), body.clone()).await
                 != Created::Ours
@@ -258,6 +273,11 @@ impl Compactor {
             signpost::advance(&self.bucket, &keys::truncation_points(writer), point.number, next.number)
                 .await;
             point = next;
+            if let Some(body) = spare {
+                with_spares.insert(id);
+                let (key, patience) = (keys::spare_segment(writer, id), time_to_upload(body.len()));
+                self.host.timeout(patience, self.bucket.put(&key, body)).await;
+            }
         }
     }
 
@@ -340,8 +360,8 @@ fn compact(
     }
     // Merging takes segments from the end, so any other order would reorder a shard's entries.
     assert!(segments.last().is_none_or(|older| older.level >= level), "segments are out of order");
-    // Most of what a mass restart must fetch lies at the top level. A node that writes much has no time for this.
-    if level == TOP_LEVEL && !is_large {
+    // Most of what a mass restart must fetch has been merged. A node that writes much has no time for this.
+    if level > 0 && !is_large {
         frames.values_mut().for_each(segment::fuse);
     }
     let (name, index, body) = segment::encode(id, &frames);

@@ -2,9 +2,12 @@
 //! entries.
 //!
 //! The object is an index followed by one chunk per shard. A chunk is a run of frames. Each frame is
-//! compressed and checksummed on its own, so merging segments only copies bytes, until the last merge
+//! compressed and checksummed on its own, so merging segments need only copy bytes, though it usually
 //! [fuses](fuse) them. Aborted prepares are left out, so the reader of a segment needs no decisions,
 //! but for those that a final truncation point calls undecided.
+//!
+//! Nearly every takeover needs each of a log's large segments, so one on a slow server would hold them all up. Such a
+//! segment therefore usually has a *spare* under another prefix. That only saves time: nothing relies on its being there.
 
 use std::{borrow::Borrow, collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -13,7 +16,7 @@ use bucket::{
     envelope::{self, Corrupt},
 };
 use bytes::{Buf, BufMut, Bytes};
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use serde::{Deserialize, Serialize};
 
 use super::entry::{Batch, Entry};
@@ -26,6 +29,10 @@ use crate::{
 /// database would otherwise come at the pace of one page, and it would be the last to open.
 const PIECE_BYTES: u64 = 64 << 10;
 const MOST_PIECES: u64 = 256;
+/// A frame of this size is compressed tightly. A smaller one would gain little, and a larger one's writer has no time.
+const TIGHT_BYTES: Range<usize> = 4 << 10..1 << 20;
+/// Less than this crosses even a slow link soon.
+const SMALLEST_PART: usize = 128 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SegmentName {
@@ -61,7 +68,9 @@ pub(crate) struct Frame {
 impl Frame {
     /// There is one at least.
     pub fn of<E: Borrow<Entry> + Serialize>(entries: &[E]) -> Self {
-        Self { last: entries[entries.len() - 1].borrow().version, bytes: envelope::wrap(entries) }
+        let deltas: usize = entries.iter().map(|entry| entry.borrow().delta.len()).sum();
+        let wrap = if TIGHT_BYTES.contains(&deltas) { envelope::wrap_tightly } else { envelope::wrap };
+        Self { last: entries[entries.len() - 1].borrow().version, bytes: wrap(entries) }
     }
 }
 
@@ -85,6 +94,18 @@ pub(crate) fn fuse(frames: &mut Vec<Frame>) {
 
 pub(crate) fn size(frames: &Frames) -> usize {
     frames.values().flatten().map(|frame| frame.bytes.len()).sum()
+}
+
+/// Shares the shards among as many segments as there are prefixes, so that a slow server delays only a part.
+pub(crate) fn divide(frames: Frames) -> Vec<Frames> {
+    let share = size(&frames).div_ceil(keys::SEGMENT_PREFIXES as usize).max(SMALLEST_PART);
+    let (mut parts, mut before) = (BTreeMap::<_, Frames>::new(), 0);
+    for (shard, frames) in frames {
+        let part = before / share;
+        before += frames.iter().map(|frame| frame.bytes.len()).sum::<usize>();
+        parts.entry(part).or_default().insert(shard, frames);
+    }
+    parts.into_values().collect()
 }
 
 pub(crate) fn encode(id: u64, frames: &Frames) -> (SegmentName, Index, Bytes) {
@@ -130,12 +151,25 @@ pub(crate) async fn read_chunk(
     writer: IncarnationId,
     chunk: &Chunk,
 ) -> Result<Option<Vec<Entry>>, Corrupt> {
-    let key = keys::segment(writer, chunk.segment);
+    let (key, spare) = (keys::segment(writer, chunk.segment), keys::spare_segment(writer, chunk.segment));
+    let read_spare = || async { read_chunk_at(bucket, &spare, chunk).await.ok()? }.boxed();
+    let is_slow = bucket.is_slower(&key, &spare);
+    if is_slow && let Some(entries) = read_spare().await {
+        return Ok(Some(entries));
+    }
+    tokio::select! {
+        biased;
+        read = read_chunk_at(bucket, &key, chunk) => read,
+        Some(entries) = bucket.until_slower(&key, &spare).then(|()| read_spare()), if !is_slow => Ok(Some(entries)),
+    }
+}
+
+async fn read_chunk_at(bucket: &Bucket, key: &str, chunk: &Chunk) -> Result<Option<Vec<Entry>>, Corrupt> {
     let (Range { start, end }, step) = (chunk.range(), PIECE_BYTES.max(chunk.length / MOST_PIECES));
-    let piece = |first: u64| bucket.get_part(&key, first..end.min(first.saturating_add(step)));
+    let piece = |first: u64| bucket.get_part(key, first..end.min(first.saturating_add(step)));
     let pieces = join_all((start..end).step_by(step as usize).map(piece)).await;
     let found: Option<Vec<_>> = pieces.into_iter().collect();
-    found.map(|pieces| decode_chunk(&key, chunk, pieces.concat().into())).transpose()
+    found.map(|pieces| decode_chunk(key, chunk, pieces.concat().into())).transpose()
 }
 
 /// Reads these shards' entries back. Returns `None` if any is lost or damaged.
@@ -236,6 +270,17 @@ mod tests {
             stamp: Default::default(),
             delta: "x".into(),
         }
+    }
+
+    #[test]
+    fn only_a_long_tail_is_divided() {
+        let parts_of = |bytes: usize| {
+            let frame = Frame { last: Version::default(), bytes: vec![0; bytes].into() };
+            let frames = (0..100).map(|it| (ShardId(format!("m{it}").into()), vec![frame.clone()]));
+            Vec::from_iter(divide(frames.collect()).iter().map(Frames::len))
+        };
+        assert_eq!((parts_of(1 << 10), parts_of(20 << 10)), (vec![100], vec![25; 4]));
+        assert!(divide(Frames::new()).is_empty());
     }
 
     #[test]

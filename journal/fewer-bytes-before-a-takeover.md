@@ -1,0 +1,50 @@
+# Fewer bytes before a takeover, and a way round a slow server
+
+Kind: decision. Area: failover. Status: current.
+
+[The double restart had no margin, and the slow round missed the 30 s](restarts-on-a-narrow-bucket.md). The simulator showed both. A temporary line logged each request to the bucket.
+We judge by the clients' longest queue, since it varies less than the outage. In `twice` a transaction is given up once that passes 22.6 s, and in `slow` from about 20 s.
+
+## The double restart
+
+`sim restart --percent 1 --rounds twice --down-millis 4000` waits for connections, and only 32 of its 40 were in use: 11 for pages, 8 for leases, 6 for logs, 5 for segments and 2 for manifests.
+A node that was refused beside 12 connections took 11.25 for its limit, and so used 11.
+
+| Change | Longest queue in seeds 0, 1 and 7 (s) | Kept |
+|---|---|---|
+| None | 20.9, 21.4, 21.8 | |
+| One batch in each round trip, while reads wait for connections | 20.7, 20.6, 21.8 | No |
+| That, and snapshots at a quarter of `snapshot_bytes` | 20.4, 21.5, 20.6 | No |
+| The limit is rounded up | 20.4, 20.6, 19.6 | Yes |
+| Fewer batches, rounding up, and answers held back only from a mean wait of 400 ms | 20.2, 19.7, 18.6 | No: we expect more refusals on a slow bucket |
+| Fewer batches, rounding up, and Zstandard for segments below the top level | 19.9, 19.8, 18.5 | Yes, without the first |
+| That, with blocks of 16 KB | 19.9, 20.9, 19.2 | No |
+
+Three seeds show little. With what is kept, CI's eight seeds and eight new ones had queues of 19.6 to 21.4 s and outages of 24.2 to 28.2 s, and gave nothing up.
+CI's eight had had outages of 26.8 to 29.8 s. `the_month_end_gives_nothing_up_when_every_node_restarts_twice` is an ordinary test again.
+
+## The slow round
+
+Segments were up to nine tenths of what the slow server sent while databases were being opened. A log's segments lie under four prefixes, and nearly every takeover needs each segment.
+And a dead log's tail, of up to a megabyte, took 3 to 6 s to upload there, while all of that log's databases waited.
+
+- **A segment of 32 KiB to 16 MiB gets a spare** under the next prefix, from format 13, unless its own upload was late. A takeover reads the spare if flow control has found the first prefix slow.
+  Nothing relies on it: a lost segment is an error as before, and a spare that is missing or damaged is passed over. It is deleted with its segment, and one that lands late goes in the hourly sweep.
+- **A tail of over 128 KiB is divided** among the four prefixes.
+
+| `--rounds slow --down-millis 3000`, seeds 2 and 4 to 8 | Longest queue (s) |
+|---|---|
+| Before | 18.1, 15.4, **29.8, 26.0,** 11.0, 20.8 |
+| Snapshots at a quarter of `snapshot_bytes`, and no spares | 16.8, 14.7, **25.9,** 18.3, 15.6, 16.5 |
+| Zstandard, and no spares | 16.7, 12.1, **29.3, 24.5,** 11.5, 19.8 |
+| Zstandard, and spares of merged segments only | 20.1, 14.1, **22.0, 24.3,** 20.7, 13.5 |
+| Zstandard, spares of all, and less fetching ahead | 15.4, 13.4, **25.6,** 15.9, 11.7, 18.0 |
+
+At 5% on seven nodes, four seeds had 15.7 to 18.5 s before, and 11.7 to 19.4 s with spares of all. Their worst outage fell from 27.3 s to 20.1.
+
+What still misses on three nodes is bad luck with hashes. In seed 5, three of one log's four prefixes are slow. In others two of the three new logs lie on the slow server, which cannot carry them at that rate.
+To carry no batches for a while after the takeovers did not help there. Left to try: a log that leaves a server which is only full.
+
+**The cost** is one more PUT for each compaction of a busy log, about twice the uploads of segments, and their compression. No commit waits for any of it.
+
+**The tests** are `takeovers_read_a_spare_in_place_of_a_slow_segment`, `a_spare_is_deleted_with_its_segment` and `only_a_long_tail_is_divided`. In a fifth of the storms, every segment has a spare.
