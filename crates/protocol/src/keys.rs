@@ -237,9 +237,13 @@ pub(crate) fn segment(writer: IncarnationId, id: u64) -> String {
     format!("{}{id:016x}", segments(writer, id % SEGMENT_PREFIXES))
 }
 
-/// It has the next prefix, and so is probably on another of the bucket's servers.
+/// It is the next after the segment's own, and so probably on another of the bucket's servers.
+pub(crate) fn prefix_of_spare(id: u64) -> u64 {
+    id.wrapping_add(1) % SEGMENT_PREFIXES
+}
+
 pub(crate) fn spare_segment(writer: IncarnationId, id: u64) -> String {
-    format!("{}{id:016x}{COPY}", segments(writer, id.wrapping_add(1) % SEGMENT_PREFIXES))
+    format!("{}{id:016x}{COPY}", segments(writer, prefix_of_spare(id)))
 }
 
 /// The folder that holds all of a sequencer's terms.

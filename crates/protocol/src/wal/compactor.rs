@@ -59,7 +59,11 @@ impl Avoided {
     /// The first id from `random` on whose prefix is not avoided, if there is one.
     fn id(&self, random: u64, now: Instant) -> u64 {
         let mut ids = (0..keys::SEGMENT_PREFIXES).map(|step| random.wrapping_add(step));
-        ids.find(|id| self.0[(id % keys::SEGMENT_PREFIXES) as usize] <= now).unwrap_or(random)
+        ids.find(|&id| self.allows(id, now)).unwrap_or(random)
+    }
+
+    fn allows(&self, id: u64, now: Instant) -> bool {
+        self.0[(id % keys::SEGMENT_PREFIXES) as usize] <= now
     }
 
     fn note_upload(&mut self, id: u64, bytes: usize, began: Instant, now: Instant) {
@@ -273,10 +277,12 @@ impl Compactor {
             signpost::advance(&self.bucket, &keys::truncation_points(writer), point.number, next.number)
                 .await;
             point = next;
-            if let Some(body) = spare {
+            let (beside, began) = (keys::prefix_of_spare(id), self.host.now());
+            if let Some(body) = spare.filter(|_| avoided.allows(beside, began)) {
                 with_spares.insert(id);
-                let (key, patience) = (keys::spare_segment(writer, id), time_to_upload(body.len()));
-                self.host.timeout(patience, self.bucket.put(&key, body)).await;
+                let (key, bytes) = (keys::spare_segment(writer, id), body.len());
+                self.host.timeout(2 * time_to_upload(bytes), self.bucket.put(&key, body)).await;
+                avoided.note_upload(beside, bytes, began, self.host.now());
             }
         }
     }
