@@ -129,6 +129,9 @@ pub trait Backend: Send + 'static {
     /// Notes that whatever is asked from now on has reached this node no earlier than now.
     fn begin_request(&mut self) {}
 
+    /// Whether a request that a failure has surely kept from taking effect waits for that to pass, and is then sent again.
+    fn set_patient(&mut self, _: bool) {}
+
     /// Sends a transaction off to be committed within `time`, and keeps next to nothing of it. With `None`, nothing has
     /// been done and nothing waited for, and the transaction is for [`Backend::whole`].
     fn launch(

@@ -149,12 +149,13 @@ impl Keyword {
     fn of_long(word: &[u8]) -> Self {
         let starts =
             |prefix: &[u8]| word.get(..prefix.len()).is_some_and(|start| start.eq_ignore_ascii_case(prefix));
-        let of_slots: [&[u8]; 5] = [
+        let of_slots: [&[u8]; 6] = [
             b"pg_create_logical_",
             b"pg_drop_replication_",
             b"pg_replication_slot_",
             b"pg_logical_slot_",
             b"pg_current_wal_",
+            b"pg_current_snapshot",
         ];
         if of_slots.into_iter().any(starts) {
             Self::OfNode

@@ -301,6 +301,7 @@ impl<'a, B: Backend> Session<'a, B> {
                 }
                 self.check_role().await?;
             }
+            self.backend.set_patient(self.is_debezium());
             let used = self.feed_while_connected(link).await;
             self.check_not_launched()?;
             self.end_checkpoint();

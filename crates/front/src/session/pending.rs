@@ -324,8 +324,9 @@ impl<B: Backend> Session<'_, B> {
             self.statements.note_changes();
         }
         let writes = routed.statement.may_come_to_write();
+        self.block.watermark = None;
         if writes {
-            self.heed_watermark(&routed.statement)?;
+            self.heed_watermark(&routed)?;
             self.portals.note_write(&routed.database);
             self.block.has_written = true;
             self.note_settings_of_write(&routed);

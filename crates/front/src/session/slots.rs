@@ -325,7 +325,7 @@ impl<B: Backend> Session<'_, B> {
     }
 
     async fn call_slot_function(&mut self, call: &SlotCall) -> Result<Vec<Vec<Value>>> {
-        if *call != SlotCall::Present {
+        if !matches!(call, SlotCall::Present | SlotCall::Snapshot) {
             self.commit_to_this_run();
         }
         let named = |slot: &str, at: Lsn| vec![vec![slot.into(), at.into()]];
@@ -335,6 +335,7 @@ impl<B: Backend> Session<'_, B> {
                 self.read_on_from(position).await;
                 vec![vec![position.into()]]
             }
+            SlotCall::Snapshot => vec![vec![self.snapshot_as_watermark()?.into()]],
             SlotCall::Create { slot, plugin, is_temporary } => {
                 let position = self.create_slot(slot, plugin, *is_temporary).await?;
                 self.read_on_from(position).await;

@@ -29,6 +29,7 @@ use super::{
     prepared::Prepared,
     rewind::{may_have_committed, setval_in_doubt},
     savepoint::Savepoint,
+    watermark::Watermark,
 };
 use crate::{
     Backend, Cancel, Ending, Outcome, Reads, Routed, Transaction, audit::Change, backend::is_conflict,
@@ -72,6 +73,7 @@ pub struct Block<T> {
     pub may_have_deferred: bool,
     /// Its reads have ended at a [watermark](super::watermark).
     pub has_closed_window: bool,
+    pub watermark: Option<Box<Watermark>>,
     /// It has written while foreign keys were ignored.
     pub has_written_unchecked: bool,
     /// From `postgres`, it has read the catalogs of another database.
@@ -125,6 +127,7 @@ impl<T> Default for Block<T> {
             written: Vec::new(),
             may_have_deferred: false,
             has_closed_window: false,
+            watermark: None,
             has_written_unchecked: false,
             has_read_other_catalogs: false,
             took_temporary_hold: false,
@@ -162,6 +165,7 @@ impl<T> Block<T> {
             fresh_starts: self.fresh_starts.clone(),
             guesses: self.guesses.clone(),
             savepoint: None,
+            watermark: None,
             least_patient: self.least_patient.clone(),
             ..*self
         }
@@ -450,12 +454,18 @@ impl<B: Backend> Session<'_, B> {
         statements.extend(check);
         self.detach_cursors();
         let transaction = self.block.interactive.take().expect("something has run");
-        let outcome = match self.check_not_launched() {
-            Ok(()) => {
+        let watermark =
+            self.block.watermark.take().filter(|_| statements.is_empty() && !self.block.may_have_deferred);
+        let outcome = match (self.check_not_launched(), watermark) {
+            (Ok(()), None) => {
                 let commit = pin!(transaction.commit(statements, &self.cancel));
                 self.watch.limit(time.limit(), &self.cancel, commit).await
             }
-            Err(error) => Outcome { answers: Vec::new(), error: Some(error) },
+            (Ok(()), Some(watermark)) => {
+                let commit = watermark.commit(transaction, &mut self.backend, &self.front.host, &self.cancel);
+                self.watch.limit(time.limit(), &self.cancel, pin!(commit.boxed())).await
+            }
+            (Err(error), _) => Outcome { answers: Vec::new(), error: Some(error) },
         };
         if outcome.answers.is_empty() && outcome.error.as_ref().is_some_and(may_have_committed) {
             self.take_back_drafts();

@@ -4,14 +4,14 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     task::{Context, Poll},
     time::Duration,
 };
 
 use front::{Backend, Cancel, Ending, Inquiry, Outcome, Report, Routed, Transaction};
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use host::Stage;
 use pages::Image;
 use parking_lot::Mutex;
@@ -20,8 +20,8 @@ use sql::{ALWAYS_THERE, Description, Effect, RunOptions};
 use values::{SqlError, SqlState};
 
 use super::{
-    flight::Flight, interactive::Interactive, past::moment_of, reservations::Reservations, slices,
-    tries::Tries,
+    flight::Flight, interactive::Interactive, past::moment_of, patience::Patience,
+    reservations::Reservations, slices, tries::Tries,
 };
 use crate::{
     admin::views::is_for_views,
@@ -53,6 +53,8 @@ pub struct Client {
     arrived_in: Arc<AtomicU64>,
     /// The first try of the next whole transaction, if that has been launched already.
     resumed: Arc<Mutex<Option<Box<Flight>>>>,
+    /// See [`Patience`].
+    is_patient: Arc<AtomicBool>,
 }
 
 /// A transaction being put together.
@@ -91,8 +93,12 @@ impl Client {
     }
 
     pub(crate) fn new(node: Arc<Incarnations>) -> Self {
-        let (failed_on, reservations, claim, arrived_in, resumed, writers) = Default::default();
-        Self { node, failed_on, reservations, claim, arrived_in, resumed, writers }
+        let (failed_on, reservations, claim, arrived_in, resumed, writers, is_patient) = Default::default();
+        Self { node, failed_on, reservations, claim, arrived_in, resumed, writers, is_patient }
+    }
+
+    pub(super) fn patience(&self) -> Option<Patience> {
+        self.is_patient.load(Relaxed).then(|| Patience::new(&self.node.shared.host))
     }
 
     /// The incarnation through which a change may be sent. A request from before a fence may have waited for any time,
@@ -122,9 +128,15 @@ impl Client {
             // to stop has at most three of them left, unless it is a commit whose upload is crossing a narrow link.
             self.node.shared.host.sleep(ANSWER_DEADLINE * if may_commit { 60 } else { 3 }).await;
         };
+        // A step may have changed its pin, so its transaction sends it again.
+        let patience = self.patience().filter(|_| !matches!(task, Task::Step { .. }));
+        let tries = match patience {
+            None => self.retry(shard, task, creates, cancel).left_future(),
+            Some(patience) => self.insist(patience, shard, task, creates, cancel).boxed().right_future(),
+        };
         tokio::select! {
             biased;
-            reply = self.retry(shard, task, creates, cancel) => return reply.map_err(|refusal| refusal.at(shard)),
+            reply = tries => return reply.map_err(|refusal| refusal.at(shard)),
             () = overdue => {}
         }
         tracing::warn!(database = %shard, "gave up a request that is overdue");
@@ -134,6 +146,22 @@ impl Client {
         } else {
             Refusal::from(Cause::Overdue).at(shard)
         })
+    }
+
+    async fn insist(
+        &self,
+        mut patience: Patience,
+        shard: &ShardId,
+        task: Task,
+        creates: bool,
+        cancel: &Cancel,
+    ) -> Result<Reply, Refusal> {
+        loop {
+            match self.retry(shard, task.clone(), creates, cancel).await {
+                asked @ (Ok(_) | Err(Refusal::Retry(Cause::PinLost, _))) => return asked,
+                Err(refusal) => patience.bear(refusal, cancel).await?,
+            }
+        }
     }
 
     /// A merchant's transaction may spend half of its time behind its others.
@@ -418,6 +446,10 @@ impl Backend for Client {
 
     fn begin_request(&mut self) {
         self.arrived_in.store(self.node.current_id().0, Relaxed);
+    }
+
+    fn set_patient(&mut self, is_patient: bool) {
+        self.is_patient.store(is_patient, Relaxed);
     }
 
     async fn launch(&mut self, statements: Vec<Routed>, time: Option<Duration>) -> Option<Flight> {

@@ -213,6 +213,7 @@ impl Interactive {
             statement.draw_only_grants(self.token.0);
         }
         self.touched[index].creates |= statements.iter().any(Statement::creates_database);
+        let mut patience = self.client.patience();
         let mut results = loop {
             let answered = match self.answer(index, &statements, early_counts, cancel).await {
                 Err(Refusal::Outdated) => Box::pin(self.answer_on_newer(index, &statements, cancel)).await,
@@ -241,7 +242,7 @@ impl Interactive {
                         _ => self.touched[index].creates = true,
                     }
                 }
-                Err(refusal) => return Err(self.fail(index, refusal)),
+                Err(refusal) => Box::pin(self.outlast(index, refusal, &mut patience, cancel)).await?,
             }
         };
         self.revise(&mut results);

@@ -10,6 +10,7 @@ mod listener;
 pub mod numbers;
 pub mod pacing;
 pub mod past;
+mod patience;
 mod promotion;
 mod reservations;
 mod revocations;

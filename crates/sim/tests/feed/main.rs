@@ -1,5 +1,6 @@
 //! What a replication slot may cost, show and keep.
 
+mod debezium;
 mod gaps;
 mod lives;
 mod losses;

@@ -23,6 +23,7 @@ pub struct ListedSlot {
 #[derive(Clone, Debug, PartialEq)]
 pub enum SlotCall {
     Present,
+    Snapshot,
     Create {
         slot: String,
         plugin: String,

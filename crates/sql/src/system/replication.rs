@@ -93,6 +93,7 @@ pub const BUILTINS: &[Builtin] = &[
     define("pg_current_wal_lsn", &[], Type::Lsn, present),
     define("pg_current_wal_flush_lsn", &[], Type::Lsn, present),
     define("pg_current_wal_insert_lsn", &[], Type::Lsn, present),
+    define("pg_current_snapshot", &[], Text, |context, _| only_value(context, SlotCall::Snapshot)),
     define("pg_last_wal_receive_lsn", &[], Type::Lsn, |_, _| Ok(Value::Null)),
     define("pg_last_wal_replay_lsn", &[], Type::Lsn, |_, _| Ok(Value::Null)),
     define("pg_create_logical_replication_slot", &[Name, Name, Bool, Bool], Text, |context, given| {
@@ -189,7 +190,11 @@ pub(super) fn slots(context: &Context) -> Result<&Slots> {
 }
 
 fn present(context: &mut Context, _: &[Value]) -> Result<Value> {
-    Ok(slots(context)?.call(SlotCall::Present)?.concat().pop().unwrap_or_default())
+    only_value(context, SlotCall::Present)
+}
+
+fn only_value(context: &Context, call: SlotCall) -> Result<Value> {
+    Ok(slots(context)?.call(call)?.concat().pop().unwrap_or_default())
 }
 
 fn rows(context: &mut Context, columns: &'static str, call: SlotCall) -> Result<Value> {

@@ -4,11 +4,13 @@
 use std::sync::Arc;
 
 use front::{Cancel, Routed};
+use protocol::Epoch;
 use sql::Description;
 
 use super::Interactive;
+use crate::gateway::patience::Patience;
 use crate::rpc::{
-    message::{Reply, Task},
+    message::{Notice, Reply, Task},
     plan::Part,
     refusal::{Cause, Refusal},
 };
@@ -61,6 +63,27 @@ impl Interactive {
         stepped.map_err(|refusal| self.fail(index, refusal))?;
         self.touched[index].steps.record(Vec::new(), &Default::default(), self.savepoints, &self.unheard);
         self.client.describe_on(routed, pin, true, cancel).await
+    }
+
+    /// Readies a step that was refused to be sent again, or else fails it. It goes to a new pin of the same snapshot, which
+    /// would not have the old one's locks.
+    pub(super) async fn outlast(
+        &mut self,
+        index: usize,
+        refusal: Refusal,
+        patience: &mut Option<Patience>,
+        cancel: &Cancel,
+    ) -> Result<(), Refusal> {
+        let refusal = self.fail(index, refusal);
+        let Some(patience) = patience.as_mut().filter(|_| !self.touched[index].steps.may_hold_locks()) else {
+            return Err(refusal);
+        };
+        patience.bear(refusal, cancel).await?;
+        self.tell_owner(&self.touched[index], Notice::Unpin(self.touched[index].pin, None));
+        self.touched[index].pin = self.client.token();
+        // The owner may be the same, and must not take it for a pin that it has ended.
+        self.touched[index].anchor.iter_mut().for_each(|anchor| anchor.epoch = Epoch(u64::MAX));
+        Ok(())
     }
 
     async fn repin(&mut self, index: usize, cancel: &Cancel) -> Result<(), Refusal> {
