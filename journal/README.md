@@ -207,8 +207,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [A tiny node outgrows its memory](bug-a-tiny-node-outgrows-its-memory.md) | open |
 | storage | [Cases that the fixes for damage and erasure left](bug-what-damage-and-size-still-keep.md) | open |
 | history | [A dropped template's pages stayed after its copy had let go](bug-a-dropped-templates-pages-stay.md) | open |
-| history | [A large copy stops a polled slot](bug-a-large-copy-stops-a-polled-slot.md) | open |
-| history | [The feed missed partitions, and a renamed backlog, from before an upgrade was finished](bug-the-feed-misses-partitions-during-an-upgrade.md) | open |
 | history | [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md) | open |
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
 | sql | [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md) | open |
@@ -216,7 +214,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
 | sessions | [An advisory key cannot be taken in both ways](bug-an-advisory-key-is-taken-in-two-ways.md) | open |
 | sessions | [An application's setting is NULL once it is undone](bug-an-undone-setting-was-null.md) | open |
-| sessions | [Debezium's incremental snapshot ends at a failover](bug-debeziums-snapshot-ends-at-a-failover.md) | open |
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
 | security | [A supplied verifier can show that its role exists](bug-a-supplied-verifier-shows-its-role.md) | open |
 | security | [DROP ROLE orphans objects, privileges and policies](bug-drop-role-orphaned-objects.md) | open |
@@ -336,9 +333,11 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [A backup replaced its last good copy of a damaged database with an empty stand-in](bug-a-backup-took-a-stand-in-for-a-database.md) | fixed |
 | history | [A damaged database kept its neighbours' erased rows in a dead node's log](bug-a-damaged-neighbour-kept-erased-rows.md) | fixed |
 | history | [A pack whose table was damaged was never deleted](bug-a-damaged-pack-was-never-deleted.md) | fixed |
+| history | [A drop left a renamed table's rows at the subscriber](bug-a-drop-left-a-renamed-tables-rows.md) | fixed |
 | history | [The feed gave half a payment once a damaged database was dropped](bug-a-dropped-damaged-database-halved-the-feeds-payments.md) | fixed |
 | history | [A drop that could never commit gave up a damaged database, and its objects went at once](bug-a-failed-drop-gives-up-a-damaged-database.md) | fixed |
 | history | [What a killed backup had staged could never be erased](bug-a-killed-backup-kept-erased-rows.md) | fixed |
+| history | [A large copy stops a polled slot](bug-a-large-copy-stops-a-polled-slot.md) | fixed |
 | history | [A longer retention brought back moments that had been refused](bug-a-longer-retention-brought-back-erased-rows.md) | fixed |
 | history | [Dropping a damaged template destroyed its sound copies](bug-a-lost-manifest-unpins-its-pages.md) | fixed |
 | history | [A lost slot served a consumer that was ahead of it](bug-a-lost-slot-served-again.md) | fixed |
@@ -372,9 +371,11 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [A sequence's past changed when its database changed owner](bug-past-of-a-sequence-changes.md) | fixed |
 | history | [A large transaction's rows had positions before the last one's end](bug-positions-of-two-transactions-overlapped.md) | fixed |
 | history | [The clock stopped while the bucket refused every LIST](bug-the-clock-stops-while-listings-fail.md) | fixed |
+| history | [The feed missed partitions, and a renamed backlog, from before an upgrade was finished](bug-the-feed-misses-partitions-during-an-upgrade.md) | fixed |
 | history | [The feed waited without a bound](bug-the-feed-waited-without-a-bound.md) | fixed |
 | history | [The fleet's feed was silent about a copy, a drop and a narrowed publication](bug-the-fleets-feed-is-silent-about-three-things.md) | fixed |
 | history | [The fleet's feed left out tables that its publication named](bug-the-fleets-feed-left-out-published-tables.md) | fixed |
+| history | [Two identical polls in one statement both gave the changes](bug-two-identical-polls-gave-the-same-changes.md) | fixed |
 | history | [`verify` passed a copy whose past could not be read](bug-verify-overlooked-a-copys-origin.md) | fixed |
 | sql | [A catalog query for one merchant quietly read another's, and found nothing](bug-a-catalog-filter-read-the-wrong-merchant.md) | fixed |
 | sql | [A change of type ran USING twice, and checked constraints half way](bug-a-change-of-type-ran-using-twice.md) | fixed |
@@ -502,6 +503,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [`currval` was stale after a failed COMMIT](bug-currval-was-stale-after-a-failed-commit.md) | fixed |
 | sessions | [One merchant's cursors filled the cache's disk](bug-cursors-filled-the-cache-disk.md) | fixed |
 | sessions | [Debezium's incremental snapshot skipped a busy table](bug-debezium-skipped-a-busy-table.md) | fixed |
+| sessions | [Debezium's incremental snapshot ends at a failover](bug-debeziums-snapshot-ends-at-a-failover.md) | fixed |
 | sessions | [Deferred triggers warned nobody](bug-deferred-triggers-warned-nobody.md) | fixed |
 | sessions | [An error followed ParseComplete and BindComplete](bug-error-followed-bind-complete.md) | fixed |
 | sessions | [One merchant's listeners stalled its neighbours](bug-listeners-stalled-a-neighbour.md) | fixed |
@@ -567,9 +569,11 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [A command could crash as it ended](bug-a-command-crashed-as-it-ended.md) | fixed |
 | operations | [`import --follow` showed half a payment, in two ways](bug-a-follower-showed-half-a-payment.md) | fixed |
 | operations | [A follower stopped at a bulk update](bug-a-follower-stopped-at-a-bulk-update.md) | fixed |
+| operations | [A grant on a column stopped an import's cutover](bug-a-grant-on-a-column-stopped-an-import.md) | fixed |
 | operations | [A hung cache disk kept a node from starting](bug-a-hung-disk-kept-a-node-from-starting.md) | fixed |
 | operations | [`migrate` could build a large index and leave no line in the ledger](bug-a-large-migration-left-no-line.md) | fixed |
 | operations | [A remark in a Down half began an Up half](bug-a-remark-in-a-down-half-began-an-up-half.md) | fixed |
+| operations | [An exported partitioned table was empty](bug-an-exported-partitioned-table-was-empty.md) | fixed |
 | operations | [The billing example reported "insufficient funds" for an invoice that was then paid](bug-billing-example-forgets-a-doubt.md) | fixed |
 | operations | [One damaged database stopped `query`, `migrate` and `backup` for every merchant](bug-damaged-database-stops-the-tools.md) | fixed |
 | operations | [`import` left a function's path behind, and refreshed views in UTC](bug-import-changed-a-path-and-a-zone.md) | fixed |

@@ -17,3 +17,17 @@ A later write in that transaction gets 0A000. It costs each write a look at its 
 With Debezium 3.7.1 and a writer in every chunk, 10 of 1,000 rows arrived before, and all arrive now, with either kind of watermark.
 
 The tests are `only_debeziums_watermark_commits_after_its_chunk_has_changed` and `applications_such_as_debezium_copy_follow_and_resume`.
+
+## No rule is serializable for everybody
+
+Let T read a chunk, and let its client then pause. W changes a row of that chunk. T's client wakes, writes its watermark and commits. There are four things to do.
+
+| | What it breaks |
+|---|---|
+| Refuse T | Debezium 3.7.1 skips the rest of the table. It retries a watermark only with `signal.emit.failure.max.retries`, which is 0 by default |
+| Make W wait, or refuse it | A payment waits for a consumer that may be paused for any time. A bound on the wait leads back to this choice, and so does a failover, which loses locks |
+| Give T a stamp before W's | Once W is acknowledged, a reader, a past moment or the feed may have shown W without T. To hold those back is again to wait for T's client |
+| Commit T after W | T read what W overwrote, so it is before W. Whoever saw W without T puts it after. That is a cycle |
+
+The argument does not depend on how T is recognised, and its statements are those of any program that reads and then inserts. So only the last is left, and it must be confined to a client that is known to want it.
+What commits is two serializable transactions: the reads, and a write of one row that holds nothing of them.

@@ -228,13 +228,21 @@ fn overwrite(target: &mut [u8], mut ranges: &[u8]) {
 }
 
 impl<'a> Delta<'a> {
-    pub fn parse(mut bytes: &'a [u8]) -> Option<Self> {
+    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
+        Self::parse_up_to(bytes, PageNumber::MAX)
+    }
+
+    /// Leaves out the patches of later pages.
+    pub fn parse_up_to(mut bytes: &'a [u8], last: PageNumber) -> Option<Self> {
         let bytes = &mut bytes;
         let pages_before = u32::from_le_bytes(take(bytes)?);
         let pages_after = u32::from_le_bytes(take(bytes)?);
         let mut patches = Vec::new();
         while !bytes.is_empty() {
             let (number, checksum) = (u32::from_le_bytes(take(bytes)?), u32::from_le_bytes(take(bytes)?));
+            if number > last {
+                break;
+            }
             let patch = Patch { number, checksum, ranges: take_counted(bytes)? };
             patches.push((number <= pages_after && patch.is_in_bounds()).then_some(patch)?);
         }
@@ -261,6 +269,12 @@ impl Patch<'_> {
             }
         }
         true
+    }
+
+    pub fn writes_to(&self, field: &std::ops::Range<usize>) -> bool {
+        let mut ranges = self.ranges;
+        std::iter::from_fn(|| take_range(&mut ranges))
+            .any(|(offset, bytes)| offset < field.end && field.start < offset + bytes.len())
     }
 
     /// Whether the result owes nothing to the old page.

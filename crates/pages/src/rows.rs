@@ -10,7 +10,14 @@
 use bucket::envelope;
 use bytes::{Buf, BufMut, Bytes};
 
-use crate::{PageError, PageStore, Past, chain::Stretch, changes::Stamp, staging::Rest, store::Urgency};
+use crate::{
+    Outline, PageError, PageStore, Past,
+    chain::Stretch,
+    changes::Stamp,
+    fork,
+    staging::{self, Rest},
+    store::Urgency,
+};
 
 /// Where an ordinary delta has the length of the file, which is never either of these.
 const INLINE: u32 = u32::MAX - 2;
@@ -44,7 +51,7 @@ impl Attached {
     }
 }
 
-/// The rows of a change that has settled.
+/// The rows of a change that has settled. One that has none is listed only for its [`Outline`].
 #[derive(Clone)]
 pub struct Rows {
     pub stamp: Stamp,
@@ -54,15 +61,38 @@ pub struct Rows {
     pub identity: u64,
     body: Bytes,
     is_staged: bool,
+    /// Whether it was logged with rows, even if with none.
+    pub is_captured: bool,
+    /// Or else the entry, whose delta is staged too far away to tell.
+    outline: Result<Outline, Box<Bytes>>,
 }
 
 impl Rows {
     /// `keep` is given a part of `logged`.
     pub(crate) fn of(stamp: Stamp, logged: &[u8], keep: impl FnOnce(&[u8]) -> Bytes) -> Option<Self> {
-        let mut rows = Some(&logged[..length(logged)]).filter(|rows| !rows.is_empty())?;
+        let (mut rows, delta) = logged.split_at(length(logged));
+        let outline = match staging::rest_of(delta).filter(|_| fork::split(delta).0.is_empty()) {
+            None => Ok(Outline::of(delta)),
+            Some(Rest::Inline(rest)) => Ok(Outline::of(&rest)),
+            Some(Rest::Stored(..)) => Err(Bytes::copy_from_slice(delta).into()),
+        };
+        // It comes last among those of its stamp, which keep the positions that the last release gave them.
+        let (transaction, is_captured) = (u64::MAX, !rows.is_empty());
+        let bare = Self {
+            stamp,
+            transaction,
+            identity: 0,
+            body: Bytes::new(),
+            is_staged: false,
+            is_captured,
+            outline,
+        };
+        if !is_captured {
+            return (bare.outline != Ok(Outline::Keeps)).then_some(bare);
+        }
         let (is_staged, transaction, identity) =
             (rows.get_u32_le() == STAGED, rows.get_u64_le(), rows.get_u64_le());
-        Some(Self { stamp, transaction, identity, body: keep(&rows[size_of::<u32>()..]), is_staged })
+        Some(Self { transaction, identity, body: keep(&rows[size_of::<u32>()..]), is_staged, ..bare })
     }
 
     /// What they take once they have been [fetched](PageStore::fetch_rows).
@@ -75,7 +105,7 @@ impl Rows {
 
     /// Only says that there were some.
     pub fn withheld(&self) -> Self {
-        Self { body: Bytes::new(), is_staged: false, ..*self }
+        Self { body: Bytes::new(), is_staged: false, outline: Ok(Outline::Keeps), ..*self }
     }
 }
 
@@ -114,6 +144,12 @@ fn lost_through(mut stamps: impl Iterator<Item = Stamp>) -> Stamp {
 }
 
 impl Past {
+    /// For the change of this stamp, which [may replace](Outline::MayReplace) its file.
+    pub async fn outline_of_replacement(&self, stamp: Stamp) -> Result<Outline, PageError> {
+        let before = self.image_at(stamp - 1).await?.identity();
+        Ok(if self.image_at(stamp).await?.identity() == before { Outline::Redefines } else { Outline::Drops })
+    }
+
     /// Those of all changes after `moment`, unless some of these have left memory.
     pub fn recent_rows(&self, moment: Stamp) -> Option<FoundRows> {
         self.newest.as_ref().is_none_or(|newest| newest.era.stamp <= moment).then(|| FoundRows {
@@ -136,11 +172,20 @@ impl Past {
 
 impl PageStore {
     /// For a change to the shard under `prefix`.
-    pub async fn fetch_rows(&self, prefix: impl FnOnce() -> String, rows: Rows) -> Result<Bytes, PageError> {
-        if !rows.is_staged {
-            return Ok(rows.body);
-        }
-        let prefix = prefix();
-        Box::pin(self.fetch_rest(&prefix, envelope::unwrap(&prefix, &rows.body)?, Urgency::Bulk)).await
+    pub async fn fetch_rows(
+        &self,
+        prefix: impl Fn() -> String,
+        rows: Rows,
+    ) -> Result<(Bytes, Outline), PageError> {
+        let fetch = async |rest| Box::pin(self.fetch_rest(&prefix(), rest, Urgency::Bulk)).await;
+        let outline = match rows.outline {
+            Ok(outline) => outline,
+            Err(logged) => {
+                Outline::of(&fetch(staging::rest_of(&logged).expect("it has been read before")).await?)
+            }
+        };
+        let body =
+            if rows.is_staged { fetch(envelope::unwrap(&prefix(), &rows.body)?).await? } else { rows.body };
+        Ok((body, outline))
     }
 }

@@ -317,6 +317,11 @@ fn pointer_in(logged: &[u8]) -> Option<&[u8]> {
     fork::split(&logged[rows::length(logged)..]).1.strip_prefix(&MARK)
 }
 
+/// That of a staged delta.
+pub(crate) fn rest_of(logged: &[u8]) -> Option<Rest> {
+    envelope::unwrap("", pointer_in(logged)?).ok().map(|Pointer { rest, .. }| rest)
+}
+
 /// About how long the delta is that a log entry stands for.
 pub(crate) fn unstaged_bytes(logged: &[u8]) -> usize {
     let pointer = pointer_in(logged).and_then(|it| envelope::unwrap("", it).ok());

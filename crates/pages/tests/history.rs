@@ -201,3 +201,35 @@ async fn a_pinned_manifest_is_kept_though_the_chain_has_never_had_an_object() {
     a_copy_outlives_expiry_off_the_chain(Tuning { wide_pages: 8, ..Tuning::default() }, 1, &grow, false)
         .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_change_with_no_rows_shows_what_it_did_to_its_file_however_it_is_staged() {
+    use pages::Outline::{Creates, Drops, MayReplace, Redefines};
+    for staged_bytes in [1, 4 << 10, usize::MAX] {
+        let world = World::new(1, Tuning { staged_bytes, ..Tuning::default() });
+        let node = world.node(64 << 20);
+        let mut owner = world.open(&node, 1).await.unwrap();
+        let (mut past, mut images) = (owner.archive.past(), vec![owner.tip.clone()]);
+        for sql in [&table(500), "UPDATE t SET k = 7", "PRAGMA user_version = 7; UPDATE t SET k = 8"] {
+            owner.write(sql).await;
+            images.push(owner.tip.clone());
+        }
+        let other = owner.tip.with_identity(7);
+        images.extend([other.clone(), other.truncated()]);
+        for (stamp, pair) in (2..).zip(images.windows(2)) {
+            let mut logged = pair[1].delta_from(&pair[0]);
+            if node.should_stage(logged.len()) {
+                logged = owner.archive.staging().stage(&pair[1], logged, stamp == 2).await;
+            }
+            past.push(stamp, &logged);
+        }
+        let mut found = Vec::new();
+        for rows in past.recent_rows(0).unwrap().rows {
+            found.push((rows.stamp, node.fetch_rows(|| PREFIX.into(), rows).await.unwrap().1));
+        }
+        found.retain(|(_, outline)| *outline != pages::Outline::Keeps);
+        assert_eq!(found, [(2, Creates), (4, Redefines), (5, MayReplace), (6, Drops)], "{staged_bytes}");
+        assert_eq!(past.outline_of_replacement(4).await.unwrap(), Redefines);
+        assert_eq!(past.outline_of_replacement(5).await.unwrap(), Drops);
+    }
+}

@@ -16,6 +16,8 @@ use crate::{
 
 /// SQLite's findings beyond this many add nothing.
 const MOST_FINDINGS: usize = 10;
+/// What an ordinary SQLite takes in one UNION.
+const MOST_UNITED: usize = 500;
 
 fn open(path: &Path) -> rusqlite::Result<Connection> {
     pages::heap::install();
@@ -82,6 +84,7 @@ pub fn make_portable(path: &Path, to: &Path) -> rusqlite::Result<usize> {
         }
     }
     remove_dropped_columns(&sqlite, &catalog)?;
+    unite_partitions(&sqlite, &catalog)?;
     sqlite.execute("VACUUM INTO CAST(? AS TEXT)", [to.as_os_str().as_encoded_bytes()])?;
     Ok(dropped)
 }
@@ -130,6 +133,23 @@ fn remove_dropped_columns(sqlite: &Connection, catalog: &Catalog) -> rusqlite::R
                 true => format!("UPDATE {name} SET {column} = NULL"),
                 false => format!("ALTER TABLE {name} DROP COLUMN {column}"),
             })?;
+        }
+    }
+    Ok(())
+}
+
+/// A partitioned table stores no rows, so it becomes a view of its partitions.
+fn unite_partitions(sqlite: &Connection, catalog: &Catalog) -> rusqlite::Result<()> {
+    for table in catalog.tables.iter().filter(|table| table.is_partitioned()) {
+        let columns =
+            Vec::from_iter(table.live_columns().map(|(at, _)| layout::column(table, at))).join(", ");
+        let select = |partition| format!("SELECT {columns} FROM {}", layout::table(partition));
+        let selects = Vec::from_iter(catalog.partitions(table.id).map(select));
+        if !selects.is_empty() {
+            let unions =
+                selects.chunks(MOST_UNITED).map(|it| format!("SELECT * FROM ({})", it.join(" UNION ALL ")));
+            let (name, query) = (layout::table(table), Vec::from_iter(unions).join(" UNION ALL "));
+            sqlite.execute_batch(&format!("DROP TABLE {name}; CREATE VIEW {name} AS {query}"))?;
         }
     }
     Ok(())

@@ -22,9 +22,6 @@ use crate::{
     stored::Programs,
 };
 
-const USER_VERSION: usize = 60;
-const APPLICATION_ID: usize = 68;
-
 /// A fingerprint has only 64 bits. If a merchant could work one out, it could search for a schema of its own with the
 /// fingerprint of another's, whose statements would then run under its definitions.
 pub type FingerprintKey = [u8; 32];
@@ -122,7 +119,7 @@ impl Schema {
 /// Equal for two images only if their schemas are. Reads nothing but the header.
 pub fn schema_fingerprint(image: &Image) -> u64 {
     let Some(header) = image.header() else { return 0 };
-    let bytes = [APPLICATION_ID, USER_VERSION].map(|offset| &header[offset..offset + 4]);
+    let bytes = pages::FINGERPRINT.map(|half| &header[half]);
     bytes.into_iter().flatten().fold(0, |number, &byte| number << 8 | u64::from(byte))
 }
 

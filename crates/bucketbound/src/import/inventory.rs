@@ -48,6 +48,9 @@ pub struct Relation {
     pub deferrable_keys: Vec<String>,
     /// Without the generated ones.
     pub columns: Vec<Column>,
+    /// Its file, and what is declared of its columns. While that stays, a column's new [version](Column::version) is owed to
+    /// something harmless, such as a grant.
+    pub layout: String,
 }
 
 #[derive(PartialEq, Deserialize)]
@@ -112,6 +115,11 @@ pub async fn relations(source: &Connection<'_>, patterns: &[String]) -> Result<V
              'has_identity', relreplident = 'f' OR EXISTS (
                  SELECT FROM pg_index WHERE indrelid = c.oid AND indimmediate AND indkey::int2[] <@ sent
                  AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END),
+             'layout', concat(relfilenode, k.conkey, ARRAY(
+                 SELECT (attnum, attname, atttypid, atttypmod, attnotnull, attcollation, attidentity, d.oid,
+                     ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = atttypid ORDER BY oid))::text
+                 FROM pg_attribute LEFT JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum)
+                 WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum)),
              'columns', ARRAY(
                  SELECT json_build_object(
                      'name', attname, 'key', array_position(k.conkey, attnum), 'is_text', attcollation <> 0,

@@ -51,7 +51,10 @@ pub(super) async fn bring(
     // A table that was dropped and made again has another oid, and was not published in between.
     let oids = Vec::from_iter(tenant.tables.iter().map(|table| table.oid));
     let versions = Vec::from_iter(tenant.tables.iter().flat_map(|it| &it.columns).map(|it| &it.version));
-    let feed = slot.map_or(String::new(), |slot| hash(&format!("{slot} {oids:?} {versions:?}")));
+    let layouts = Vec::from_iter(tenant.tables.iter().map(|table| &table.layout));
+    let hashes =
+        |slot| [versions, layouts].map(|facts| hash(&format!("{slot} {oids:?} {facts:?}"))).join(" ");
+    let feed = slot.map(hashes).unwrap_or_default();
     let load = Load { import, snapshot, tenant, feed, bar, shown: AtomicU64::new(0) };
     let outcome = patiently(import, || load.attempt()).await;
     load.show(u64::MAX);
@@ -67,7 +70,7 @@ impl Load<'_> {
             Found::Foreign => bail!(marker::FOREIGN),
         };
         if let Some(old) = old.as_ref().filter(|old| self.can_catch_up(old)) {
-            let marker = Marker { attempt: marker::new_attempt(), ..old.clone() };
+            let marker = Marker { attempt: marker::new_attempt(), feed: self.feed.clone(), ..old.clone() };
             marker::set_loaded(&import.cluster, &tenant.name, &old.attempt, &marker).await?;
             return Ok(Outcome::Kept { rows: 0, marker });
         }
@@ -88,7 +91,8 @@ impl Load<'_> {
     }
 
     fn can_catch_up(&self, old: &Marker) -> bool {
-        !self.feed.is_empty() && old.feed == self.feed && old.definitions == self.tenant.definitions.hash()
+        old.feed.split_whitespace().zip(self.feed.split_whitespace()).any(|(then, now)| then == now)
+            && old.definitions == self.tenant.definitions.hash()
     }
 
     /// What an earlier run has loaded stays if it equals our snapshot. It may go only if nobody has written to it.

@@ -31,7 +31,8 @@ pub struct Marker {
     /// Hashes of what it was loaded with.
     pub definitions: String,
     pub contents: String,
-    /// Stands for the slot and the tables that have had every change since. Empty if none has.
+    /// Stands for the slot and the tables that have had every change since. It is two hashes, of which either
+    /// shows that no table has been altered. Empty if none has had them.
     pub feed: String,
     /// That of the snapshot which it equalled.
     pub horizon: String,

@@ -151,8 +151,7 @@ async fn applications_such_as_debezium_copy_follow_and_resume() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "one call may fetch")]
-async fn known_bug_a_large_copy_stops_a_polled_slot() {
+async fn a_poll_gets_a_copy_that_is_larger_than_its_usual_batch() {
     let both = Both::start().await;
     for sql in [
         "CREATE TABLE shop.files AS SELECT repeat('x', 100000) FROM generate_series(1, 340)",

@@ -203,6 +203,29 @@ async fn values_that_change_with_no_row_in_the_log_are_not_missed() -> Result<()
 }
 
 #[tokio::test]
+async fn a_grant_on_a_column_stops_neither_a_resumption_nor_the_cutover() -> Result<()> {
+    let both = Move::start().await?;
+    both.there(
+        "CREATE SCHEMA m1 CREATE TABLE t (id int PRIMARY KEY, cents int); INSERT INTO m1.t VALUES (1, 1)",
+    )
+    .await?;
+    for change in ["DROP cents, ADD cents int", "ALTER cents SET DEFAULT 7"] {
+        let run = both.follow(FOLLOW).await;
+        both.there(&format!("ALTER TABLE m1.t {change}")).await?;
+        cut_over(run).await.exits(1).says("it has not cut over");
+    }
+    let run = both.follow(FOLLOW).await;
+    both.there("INSERT INTO m1.t VALUES (2)").await?;
+    eventually("it is applied", async || Ok(both.here("m1", "SELECT count(*) FROM t").await? == "2")).await?;
+    run.kill().await;
+    both.there("GRANT SELECT (cents) ON m1.t TO PUBLIC; INSERT INTO m1.t VALUES (3)").await?;
+    let run = both.follow(FOLLOW).await;
+    both.there("GRANT SELECT (id) ON m1.t TO PUBLIC").await?;
+    cut_over(run).await.exits(0).says("3 rows equal");
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_write_to_the_source_after_the_cutover_is_reported_and_not_applied() -> Result<()> {
     let both = Move::start().await?;
     both.there("CREATE SCHEMA m1 CREATE TABLE t (id serial PRIMARY KEY)").await?;

@@ -239,3 +239,23 @@ async fn an_export_holds_nothing_of_any_session() -> Result<()> {
     assert!(!String::from_utf8_lossy(&bytes).contains("private"));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_partitioned_table_has_the_rows_of_its_partitions() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 1, &[])).await?;
+    let mut connection = connect(&cluster, 0).await?;
+    insist(&mut connection, "CREATE DATABASE shop").await?;
+    let mut schema = String::from(
+        "SET search_path = shop; CREATE TABLE unused (cents int) PARTITION BY RANGE (cents);
+        CREATE TABLE dues (id numeric PRIMARY KEY, gone int, cents int) PARTITION BY RANGE (id); ALTER TABLE dues DROP gone;
+        CREATE TABLE rest PARTITION OF dues DEFAULT;
+        CREATE TABLE small PARTITION OF dues FOR VALUES FROM (1) TO (511) PARTITION BY LIST (id);",
+    );
+    schema.extend((1..=510).map(|n| format!("CREATE TABLE p{n} PARTITION OF small FOR VALUES IN ({n});")));
+    insist(&mut connection, &(schema + "INSERT INTO dues SELECT generate_series(1, 600), 2")).await?;
+    let sqlite = exported(&cluster, "shop", "shop.sqlite").await?;
+    let sum = |table| ask::<f64>(&sqlite, &format!("SELECT total(cents) FROM {table}"));
+    assert_eq!(["dues", "small", "rest", "unused"].map(sum), [1200.0, 1020.0, 180.0, 0.0]);
+    Ok(())
+}

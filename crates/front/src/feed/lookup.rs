@@ -97,7 +97,7 @@ pub fn inserts(answer: &Answer) -> impl Iterator<Item = Vec<u8>> {
 }
 
 /// From one of the answers for [`Lack::Lineage`].
-pub fn ancestors(answer: &Answer) -> Vec<String> {
+fn ancestors(answer: &Answer) -> Vec<String> {
     rows(answer).flat_map(|[_, names]| names_in(&names)).collect()
 }
 

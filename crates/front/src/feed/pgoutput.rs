@@ -2,8 +2,8 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use bytes::{Buf, BufMut};
-use host::Map;
+use bytes::{Buf, BufMut, Bytes};
+use host::{Map, Set};
 use sql::{
     ALWAYS_THERE, Answer, Command, PUBLIC,
     feed::{Described, DescribedColumn, Event, Lsn, Operation, Operations, Publication, Record, records},
@@ -36,8 +36,6 @@ struct Relation {
     unsent: Option<Box<[u8]>>,
     /// Its name, if it has row security.
     guarded: Option<Box<str>>,
-    /// If they were looked up for the fleet: its ancestors, and the last moment at which it is known to have had those.
-    ancestors: Option<Box<(Vec<String>, u64)>>,
 }
 
 impl Relation {
@@ -65,8 +63,8 @@ struct Open {
     /// The tables of one TRUNCATE must be named together, or their foreign keys would forbid it.
     truncated: Vec<u32>,
     truncation_options: u8,
-    /// The tables that it has described in the database whose part is being spelt.
-    described: Vec<u32>,
+    /// The tables that it has described in the database whose part is being spelt, and how.
+    described: Vec<(u32, Bytes)>,
     /// What that part's next record needs, with the answers so far.
     lack: Option<(Lack, Vec<Answer>)>,
 }
@@ -74,6 +72,8 @@ struct Open {
 pub struct Encoder {
     pub wanted: Wanted,
     relations: Map<(Arc<str>, u32), Relation>,
+    /// The databases in which a relation rests on a lineage that was looked up.
+    looked_into: Set<Arc<str>>,
     oids_given: u32,
     /// Each with the position at which its transaction commits.
     commits: VecDeque<(Lsn, Commit)>,
@@ -105,8 +105,16 @@ impl Encoder {
         } else if names.is_empty() {
             fail!(INVALID_PARAMETER, "publication_names parameter missing");
         }
-        let (relations, oids_given, commits, open) = Default::default();
-        Ok(Self { wanted: Wanted::new(own, names), relations, oids_given, commits, open, loaded_at: 0 })
+        let (relations, looked_into, oids_given, commits, open) = Default::default();
+        Ok(Self {
+            wanted: Wanted::new(own, names),
+            relations,
+            looked_into,
+            oids_given,
+            commits,
+            open,
+            loaded_at: 0,
+        })
     }
 
     /// See [`Wanted::heed`].
@@ -257,7 +265,7 @@ impl Encoder {
             (None, None) => match Event::of(record) {
                 Some(event) => self.meet(event, database, open.commit)?,
                 None => {
-                    open.described.push(record.table);
+                    open.described.push((record.table, part.rows.slice_ref(record.body)));
                     self.describe(part, record, &[])?
                 }
             },
@@ -265,9 +273,9 @@ impl Encoder {
             (Some((Lack::Tables(event), answers)), _) => {
                 let descriptions = lookup::descriptions(&answers[0])?;
                 // Those that the transaction has changed go by the names that it gave them.
-                let mut tables = records(&descriptions).collect::<Result<Vec<_>>>()?;
-                tables.retain(|it| !open.described.contains(&it.table));
-                for &table in &tables {
+                let changed = Set::from_iter(open.described.iter().map(|(table, _)| *table));
+                let tables = records(&descriptions).collect::<Result<Vec<_>>>()?;
+                for &table in tables.iter().filter(|it| !changed.contains(&it.table)) {
                     self.describe(part, table, &[])?;
                 }
                 match event {
@@ -303,6 +311,10 @@ impl Encoder {
     }
 
     fn meet(&mut self, event: Event, database: &Arc<str>, commit: Lsn) -> Result<Option<Lack>> {
+        if self.looked_into.remove(database) {
+            let own = self.relations.iter_mut().filter(|((own, _), _)| own == database);
+            own.for_each(|(_, relation)| relation.digest = blake3::hash(&[]));
+        }
         let sent = self.wanted.operations_in(database);
         match event {
             Event::Copied => Ok(sent.has(Operation::Insert).then_some(Lack::Tables(event))),
@@ -312,12 +324,7 @@ impl Encoder {
                 commit,
                 "It has been dropped, and its tables are not known.",
             )),
-            Event::Repartitioned => {
-                let own = self.relations.iter_mut().filter(|((own, _), _)| own == database);
-                own.for_each(|(_, relation)| relation.digest = blake3::hash(&[]));
-                Ok(None)
-            }
-            Event::DroppedDamaged | Event::Republished => Ok(None),
+            Event::DroppedDamaged | Event::Republished | Event::Repartitioned => Ok(None),
         }
     }
 
@@ -332,7 +339,8 @@ impl Encoder {
         Ok((!queries.is_empty()).then_some(Lack::Rows(queries, None)))
     }
 
-    /// A drop is one truncation of these tables, and of those that the transaction has changed.
+    /// A drop is one truncation of these tables, and of those that the transaction has changed. A consumer may have rows
+    /// under each name that one of them has had since.
     fn spell_drop(
         &mut self,
         open: &mut Open,
@@ -340,8 +348,18 @@ impl Encoder {
         tables: &[Record],
         sink: &mut impl Sink,
     ) -> Result<()> {
-        for table in std::mem::take(&mut open.described).into_iter().chain(tables.iter().map(|it| it.table)) {
-            open.change(self.relation(database, table)?, Operation::Truncate, &[0], sink);
+        let (changed, mut names, mut ids) =
+            (std::mem::take(&mut open.described), Set::default(), Set::default());
+        let latest_first = changed.iter().rev().map(|(id, body)| (*id, &body[..]));
+        for (id, body) in latest_first.chain(tables.iter().map(|it| (it.table, it.body))) {
+            let (table, is_latest) = (Described::decode(body)?, ids.insert(id));
+            if names.insert((table.schema.clone(), table.name.clone())) {
+                let relation = match is_latest {
+                    true => self.relation(database, id)?,
+                    false => &mut self.new_relation(database, table, None),
+                };
+                open.change(relation, Operation::Truncate, &[0], sink);
+            }
         }
         open.end_truncation(sink);
         Ok(())
@@ -350,46 +368,40 @@ impl Encoder {
     /// `looked_up` has the answers for the table's lineage, if it has lacked that.
     fn describe(&mut self, part: &Commit, record: Record, looked_up: &[Answer]) -> Result<Option<Lack>> {
         let key = (part.database.clone(), record.table);
-        let (mut digest, mut ancestors) = (blake3::hash(record.body), None);
-        if let Some(known) = self.relations.get_mut(&key).filter(|known| known.digest == digest) {
-            // A node of format 12 attaches a partition with no event, so an answer holds only for the commits before it.
-            match (known.ancestors.as_deref_mut().filter(|(_, until)| *until < part.stamp), looked_up) {
-                (None, _) => return Ok(None),
-                (_, []) => {
-                    return Ok(Some(Lack::Lineage(record.table, vec![self.loaded_at.max(part.stamp)])));
-                }
-                (Some((earlier, until)), [now]) if *earlier == lookup::ancestors(now) => {
-                    *until = self.loaded_at;
-                    return Ok(None);
-                }
-                _ => known.digest = blake3::hash(&[]),
-            }
+        let mut digest = blake3::hash(record.body);
+        if self.relations.get(&key).is_some_and(|known| known.digest == digest) {
+            return Ok(None);
         }
-        let known = self.relations.get(&key);
         let (database, mut table) = (&*key.0, Described::decode(record.body)?);
-        if let [_, after, ..] = looked_up {
+        if !looked_up.is_empty() {
+            self.looked_into.insert(part.database.clone());
             let holds;
             (table.lineage, holds) = lookup::lineage(&table, looked_up)?;
             digest = if holds { digest } else { blake3::hash(&[]) };
-            let is_fleet = *self.wanted.own == *ALWAYS_THERE;
-            ancestors = is_fleet.then(|| Box::new((lookup::ancestors(after), self.loaded_at)));
         } else if table.lacks_lineage && self.wanted.depends_on_lineage(database, &table) {
             let later = Some(self.loaded_at).filter(|&it| it > part.stamp);
             let moments = [part.stamp - 1, part.stamp].into_iter().chain(later);
             return Ok(Some(Lack::Lineage(record.table, moments.collect())));
         }
+        let own_oid = (*self.wanted.own != *ALWAYS_THERE).then_some(key.1);
+        let oid = self.relations.get(&key).map(|known| known.oid).or(own_oid);
+        let relation = Relation { digest, ..self.new_relation(database, table, oid) };
+        self.relations.insert(key, relation);
+        Ok(None)
+    }
+
+    fn new_relation(&mut self, database: &str, table: Described, oid: Option<u32>) -> Relation {
         let operations = self.wanted.operations(database, &table);
         let is_published = operations != Operations::default();
-        let (is_fleet, is_own) = (*self.wanted.own == *ALWAYS_THERE, *self.wanted.own == *database);
-        let oid = known.map(|known| known.oid).or((!is_fleet).then_some(key.1)).unwrap_or_else(|| {
+        let oid = oid.unwrap_or_else(|| {
             self.oids_given += 1;
             FIRST_OID + self.oids_given
         });
         let schema = schema_in_feed(&self.wanted.own, database, table.schema.as_deref());
-        let unsent = is_published.then(|| relation_message(oid, &schema, &table, is_own));
+        let unsent =
+            is_published.then(|| relation_message(oid, &schema, &table, *self.wanted.own == *database));
         let guarded = table.has_row_security.then(|| table.name.into());
-        self.relations.insert(key, Relation { oid, digest, operations, unsent, guarded, ancestors });
-        Ok(None)
+        Relation { oid, digest: blake3::hash(&[]), operations, unsent, guarded }
     }
 
     fn check_tables_again(&mut self) {

@@ -1,10 +1,10 @@
-//! The fleet's feed of commits as the release of format 12 records them, with no lineage and no events.
+//! The fleet's feed of commits as the release of format 12 records them, with no lineage, and only the events that an owner supplies.
 
 use std::ops::Range;
 
 use sql::{
     Answer, Column, Command, DatabaseId,
-    feed::{Described, Lsn, Operations, Publication},
+    feed::{Described, Event, Lsn, Operations, Publication},
 };
 use values::Type;
 
@@ -33,9 +33,19 @@ fn sent(while_attached: Range<u64>, lag: u64) -> Vec<u64> {
     let is_sent = |moment: &u64| {
         let (stamp, rows) =
             (EPOCH + moment, [record(b'R', &description), record(b'I', b"N\0\0")].concat().into());
-        let commit =
-            Commit { stamp, transaction: 0, database: "shop".into(), identity: DatabaseId::NONE, rows };
-        encoder.load(vec![commit], Lsn(0), stamp + lag);
+        let commit = |stamp, rows| Commit {
+            stamp,
+            transaction: 0,
+            database: "shop".into(),
+            identity: DatabaseId::NONE,
+            rows,
+        };
+        let definitions = [while_attached.start, while_attached.end]
+            .into_iter()
+            .filter(|it| (moment - 10..*moment).contains(it));
+        let supplied =
+            definitions.map(|it| commit(EPOCH + it, Event::supply(None, pages::Outline::Redefines).unwrap()));
+        encoder.load(supplied.chain([commit(stamp, rows)]).collect(), Lsn(0), stamp + lag);
         let mut is_sent = false;
         while encoder.next_commit().is_some() {
             while let Some(lookup) = encoder.lacks() {
@@ -71,7 +81,6 @@ fn a_table_is_sent_from_when_it_is_attached_until_it_is_detached() {
 }
 
 #[test]
-#[should_panic(expected = "its row is missed")]
-fn known_bug_a_partition_comes_and_goes_between_two_lookups() {
+fn a_partition_that_comes_and_goes_between_two_lookups_is_sent() {
     assert_eq!(sent(15..25, 100), [20], "its row is missed");
 }

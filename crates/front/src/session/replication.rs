@@ -35,6 +35,7 @@ const SILENCE: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// The same for a position or a [quiet](Quiet) stretch that has only kept up with the time, and for a sign of life.
 const IDLE_EVERY: Duration = Duration::from_secs(10);
+/// For several transactions. One alone may take what any result may, since its consumer cannot ask for less.
 const MAX_FETCHED_BYTES: usize = 32 << 20;
 /// What a message counts for beside its bytes.
 const FETCHED_ROW_BYTES: usize = 32;
@@ -46,6 +47,8 @@ pub struct Replication {
     pub stream: Option<Box<(Box<dyn Feed>, Stream)>>,
     /// The slots whose changes the running statement has fetched, each with the position after those. It still holds them.
     pub fetched: Vec<(Slot, Lsn)>,
+    /// For the rows that it has fetched or peeked at.
+    pub rooms: Vec<Room>,
     /// The hash of the name in the last [watermark](super::watermark) that opened a window.
     pub window: Option<blake3::Hash>,
 }
@@ -463,6 +466,7 @@ impl<B: Backend> Session<'_, B> {
         let mut stream = self.open_stream(slot, Lsn(0), options).await?;
         // One who peeks, or names an end, may move the slot there next.
         let fetched = self.fetch_up_to(&mut stream, limits, confirms && limits.0.is_none()).await;
+        self.replication.rooms.push(stream.room);
         if confirms && fetched.is_ok() {
             self.replication.fetched.push((stream.slot, stream.from));
             return fetched;
@@ -477,7 +481,7 @@ impl<B: Backend> Session<'_, B> {
         rows: &mut Vec<Vec<Value>>,
         bytes: &mut usize,
     ) -> Result<()> {
-        let commit = stream.encoder.next_commit();
+        let (commit, is_first) = (stream.encoder.next_commit(), rows.is_empty());
         while stream.encoder.next_commit() == commit {
             while stream.encoder.lacks().is_some() {
                 self.supply_encoder(stream).await?;
@@ -492,14 +496,23 @@ impl<B: Backend> Session<'_, B> {
                 rows.push(vec![at, i64::from(id).into(), Value::Bytes(parts.concat())]);
             };
             stream.encoder.spell(&mut { TURN_BYTES }, stream.bypasses_row_security, &mut sink)?;
-            if *bytes > MAX_FETCHED_BYTES {
-                let message = format!("one call may fetch {} MiB of changes", MAX_FETCHED_BYTES >> 20);
-                return Err(SqlError::new(SqlState::LIMIT_EXCEEDED, message)
-                    .with_hint(format!(
-                    "Ask for fewer, or use START_REPLICATION. The transaction that does not fit ends at '{}'.",
-                    commit.unwrap_or_default().next()
-                )));
-            }
+            let fits = match *bytes {
+                ..=MAX_FETCHED_BYTES => Ok(()),
+                // The statement is given a copy.
+                _ if is_first => {
+                    stream.room.resize(stream.encoder.size_in_bytes() + 2 * *bytes, Some(&self.cancel)).await
+                }
+                _ => {
+                    let message = format!("one call may fetch {} MiB of changes", MAX_FETCHED_BYTES >> 20);
+                    Err(SqlError::new(SqlState::LIMIT_EXCEEDED, message))
+                }
+            };
+            fits.map_err(|error| {
+                let end = commit.unwrap_or_default().next();
+                error.with_hint(format!(
+                    "Ask for fewer, or use START_REPLICATION. The transaction that does not fit ends at '{end}'."
+                ))
+            })?;
         }
         Ok(())
     }

@@ -285,8 +285,7 @@ impl<B: Backend> Session<'_, B> {
         if let SlotCall::Drop(slot) | SlotCall::Advance(slot, _) | SlotCall::Read { slot, .. } = &call {
             self.check_not_ambiguous(slot, &slots.listed)?;
             if self.replication.fetched.iter().any(|(it, _)| it.listed.name == *slot) {
-                let what = "using a replication slot again in the statement that has fetched its changes";
-                return Err(SqlError::unsupported(what, "Use a statement for each call."));
+                return Err(Slots::used_again());
             }
         }
         let rows = self.call_slot_function(&call).await?;
@@ -308,6 +307,7 @@ impl<B: Backend> Session<'_, B> {
     /// Moves slots past the changes that a statement has fetched, once nothing can keep those from its client. If it has failed,
     /// they stay where they were.
     pub(super) async fn end_fetches(&mut self, has_answer: bool) {
+        self.replication.rooms.clear();
         for (mut slot, end) in std::mem::take(&mut self.replication.fetched) {
             if has_answer {
                 slot.listed.confirmed = end;

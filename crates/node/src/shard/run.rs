@@ -81,6 +81,9 @@ impl Ran {
         let mut delta = self.delta.clone().unwrap_or_else(|| image.delta_from(base).into());
         if let Some(rows) = sql::Owed::of(image).and_then(|owed| owed.rows.as_ref()) {
             delta.attach_rows(image.identity(), rows.pieces());
+        } else if base.is_empty() && !image.is_empty() && self.round.captures_all() {
+            // The feed would take it for a copy that the last release has made.
+            delta.attach_rows(image.identity(), Vec::new());
         }
         (!delta.is_empty() || image.note().is_some())
             .then(|| Change { round: Some(self.round), ..Change::new(image.clone(), delta) })

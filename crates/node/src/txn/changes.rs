@@ -10,10 +10,13 @@ use bucket::{Bucket, Class};
 use front::{Commit, Window};
 use futures::{StreamExt, TryStreamExt, stream};
 use host::{Host, Instant, Map, POLL_EVERY, TICK};
-use pages::{FoundRows, PageError, Rows};
+use pages::{FoundRows, Outline, PageError, Rows};
 use parking_lot::Mutex;
 use protocol::{GroupId, Log, ShardId, Ticket, Timestamp, keys};
-use sql::{DatabaseId, feed::Patterns};
+use sql::{
+    DatabaseId,
+    feed::{Event, Patterns},
+};
 use values::SqlState;
 
 use super::{feed_room::FeedRooms, past::Past};
@@ -160,9 +163,10 @@ impl Feeder {
         let (proof, identity) = self.gather(shard, &gathering, true).await?;
         let mut gathering = gathering.into_inner();
         gathering.cut();
+        gathering.found.retain(|(_, rows)| rows.is_captured);
         let bytes = gathering.found.iter().map(|(_, rows)| COMMIT_BYTES + rows.size_in_bytes()).sum();
         let room = self.rooms.wait_for(&self.host, &shard.id.0, bytes).await?;
-        let mut window = self.finish(gathering, through).await?;
+        let mut window = self.finish(gathering, through, false).await?;
         room.tie(&mut window);
         window.identity = identity.filter(|_| window.is_current);
         Ok(Reply::Changes(proof.covers(Box::new(Changes { window, missed: Vec::new() }))))
@@ -188,7 +192,7 @@ impl Feeder {
         let (mut gathering, in_part) =
             (gathering.into_inner(), BTreeSet::from_iter(missed.iter().map(|it| it.0)));
         gathering.found.retain(|(shard, _)| in_part.is_empty() || !in_part.contains(&shard.group()));
-        let window = self.finish(gathering, asked.through).await?;
+        let window = self.finish(gathering, asked.through, true).await?;
         Ok(Reply::Changes(proof.covers(Box::new(Changes { window, missed }))))
     }
 
@@ -311,13 +315,26 @@ impl Feeder {
         judged.err().unwrap_or(Cause::Moving.into())
     }
 
-    async fn finish(&self, mut gathering: Gathering, asked_through: Timestamp) -> Result<Window, Refusal> {
+    async fn finish(
+        &self,
+        mut gathering: Gathering,
+        asked_through: Timestamp,
+        is_for_fleet: bool,
+    ) -> Result<Window, Refusal> {
         gathering.cut();
         let Gathering { after, through, found, .. } = gathering;
         let fetch = |(shard, rows): (ShardId, Rows)| async move {
-            let Rows { stamp, transaction, identity, .. } = rows;
-            let rows = match self.shared.pages.fetch_rows(|| keys::shard(&shard), rows).await {
-                Ok(rows) => rows,
+            let Rows { stamp, transaction, identity, is_captured, .. } = rows;
+            let fetched = match self.shared.pages.fetch_rows(|| keys::shard(&shard), rows).await {
+                Ok((rows, Outline::MayReplace)) if is_for_fleet && !Event::is_any_drop(&rows) => {
+                    let past = self.shards.get(&shard).ok_or(Cause::Moving)?.past();
+                    Box::pin(past.outline_of_replacement(stamp)).await.map(|outline| (rows, outline))
+                }
+                fetched => fetched,
+            };
+            let rows = match fetched {
+                Ok((rows, outline)) if is_for_fleet => Event::supply(is_captured.then_some(rows), outline)?,
+                Ok((rows, _)) => rows,
                 Err(error) => return Err(Box::pin(self.judge_loss(&shard, after, error)).await),
             };
             Ok(Commit { stamp, transaction, database: shard.0, identity: DatabaseId(identity), rows })

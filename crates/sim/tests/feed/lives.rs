@@ -94,6 +94,30 @@ fn a_transaction_that_writes_a_database_and_drops_it_is_fed_whole() {
 }
 
 #[test]
+fn a_drop_empties_each_name_that_its_transaction_has_known_a_table_by() {
+    on_one_node(100 * SECOND, async |cluster| {
+        run(cluster, "CREATE TABLE shop.notes AS SELECT 1").await;
+        run(cluster, "CREATE PUBLICATION feed FOR ALL TABLES WITH (databases = '*')").await;
+        assert_eq!(ask(cluster, CREATE).await, "slot");
+        for sql in [
+            "ALTER TABLE mill.balance RENAME TO a; INSERT INTO mill.a VALUES (1); ALTER TABLE mill.a RENAME TO b; \
+             INSERT INTO mill.b VALUES (2); DROP DATABASE mill",
+            "DROP TABLE shop.notes; ALTER TABLE shop.balance RENAME TO notes; INSERT INTO shop.notes VALUES (3); \
+             DROP DATABASE shop",
+        ] {
+            run(cluster, sql).await;
+        }
+        assert_eq!(
+            transcript(cluster).await,
+            [
+                "mill.a:I1 mill.b:I2 mill.b:T mill.a:T mill.balance:T",
+                "shop.notes:I3 shop.notes:T shop.balance:T"
+            ]
+        );
+    });
+}
+
+#[test]
 fn a_copy_and_a_drop_send_only_what_is_published() {
     on_one_node(100 * SECOND, async |cluster| {
         let tables = "CREATE TYPE mood AS ENUM ('calm'); \

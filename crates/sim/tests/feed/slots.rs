@@ -83,6 +83,29 @@ fn a_statement_that_fails_after_its_fetch_leaves_the_slot_where_it_was() {
 }
 
 #[test]
+fn identical_polls_give_a_change_once() {
+    on_one_node(100 * SECOND, async |cluster| {
+        let shop = async |sql: &str| ask_as(cluster, "postgres", "shop", sql).await;
+        assert_eq!(
+            [ask(cluster, PUBLISH).await, shop(CREATE).await, ask(cluster, PAY).await],
+            ["", "slot", ""]
+        );
+        let twice = format!("SELECT ({INSERTS}) + ({INSERTS})");
+        assert_eq!([shop(&twice).await, shop(&twice.replace("slot_get", "slot_peek")).await], ["0A000", "2"]);
+        assert_eq!(shop(&format!("{INSERTS} UNION ALL {INSERTS}")).await, "0A000");
+        for one_call in [
+            INSERTS.replace("FROM", "FROM generate_series(1, 3),"),
+            INSERTS.replace("FROM", "FROM generate_series(1, 3) LEFT JOIN").replace("WHERE", "ON"),
+            format!("SELECT sum(({INSERTS} AND n > 0)) FROM generate_series(1, 3) n"),
+        ] {
+            assert_eq!([shop(&one_call).await, ask(cluster, PAY).await], ["3", ""], "{one_call}");
+        }
+        let counts = join_all([INSERTS; 4].map(shop)).await;
+        assert_eq!(counts.iter().filter(|it| *it == "1").count(), 1, "{counts:?}");
+    });
+}
+
+#[test]
 fn a_stream_stops_when_its_publication_is_dropped() {
     on_one_node(100 * SECOND, async |cluster| {
         assert_eq!(
@@ -309,68 +332,6 @@ fn a_transaction_that_cannot_move_to_its_position_reads_no_more() {
             );
             copier.query("ROLLBACK").await.unwrap();
         }
-    });
-}
-
-#[test]
-fn only_debeziums_watermark_commits_after_its_chunk_has_changed() {
-    const OPEN: &str = "INSERT INTO signals VALUES ('7-open', 'snapshot-window-open', '')";
-    const CLOSE: &str = "INSERT INTO signals VALUES ('7-close', 'snapshot-window-close', '')";
-    const OTHER: &str = "INSERT INTO signals VALUES ('7-close', 'paid', '')";
-    on_one_node(100 * SECOND, async |cluster| {
-        assert_eq!(ask(cluster, "CREATE TABLE shop.signals (id text, kind text, data text)").await, "");
-        for (before, writes, refusal) in [
-            (OPEN, &[CLOSE][..], None),
-            (OPEN, &["DELETE FROM signals WHERE id = '7-open'"], None),
-            (OPEN, &["DELETE FROM signals WHERE id = '8-open'"], Some("40001")),
-            (OPEN, &["DELETE FROM signals WHERE data = '7-open'"], Some("40001")),
-            (OPEN, &[OTHER], Some("40001")),
-            (OPEN, &[OTHER, CLOSE], Some("40001")),
-            (OPEN, &[CLOSE, OTHER], Some("0A000")),
-            (OPEN, &["SELECT FROM signals FOR UPDATE", CLOSE], Some("40001")),
-            (OTHER, &[CLOSE], Some("40001")),
-        ] {
-            for (application, refusal) in [("ledger", Some("40001")), ("Debezium General", refusal)] {
-                let mut client = cluster.log_in_to(0, "shop").await.unwrap();
-                let name = format!("SET application_name = '{application}'");
-                for sql in [&name, "BEGIN", before, "COMMIT", "BEGIN; SELECT * FROM balance"] {
-                    client.query(sql).await.unwrap();
-                }
-                assert_eq!(ask(cluster, PAY).await, "");
-                assert_eq!(
-                    ask(cluster, "INSERT INTO shop.signals VALUES ('8-open', '', '7-open')").await,
-                    ""
-                );
-                let closed = async {
-                    for write in writes {
-                        client.query(write).await?;
-                    }
-                    client.query("COMMIT").await
-                };
-                assert_eq!(closed.await.as_ref().err().and_then(|it| it.code()), refusal, "{writes:?}");
-                client.query("ROLLBACK").await.unwrap();
-            }
-        }
-        assert_eq!(ask(cluster, "SELECT count(*) FROM shop.signals WHERE kind LIKE '%close'").await, "1");
-    });
-}
-
-#[test]
-#[should_panic(expected = "the chunk is lost")]
-fn known_bug_debeziums_chunk_fails_when_its_owner_dies() {
-    super::one_node::on_the_first_of(2, 100 * SECOND, async |cluster| {
-        cluster.join(1).await;
-        cluster.sleep(10 * SECOND).await;
-        let owner = cluster.owner_of("shop").unwrap();
-        let mut client = cluster.log_in_to(1 - owner, "shop").await.unwrap();
-        let signal = |edge| format!("INSERT INTO signals VALUES ('7-{edge}', 'snapshot-window-{edge}')");
-        let set_up = "CREATE TABLE signals (id text, kind text); SET application_name = 'Debezium General'";
-        for sql in [set_up, "BEGIN", &signal("open"), "COMMIT", "BEGIN; TABLE balance"] {
-            client.query(sql).await.unwrap();
-        }
-        cluster.set_isolated(owner, true);
-        cluster.kill(owner);
-        client.query(&signal("close")).await.expect("the chunk is lost");
     });
 }
 

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use catalog::Id;
-use pages::Image;
+use pages::{Image, Outline};
 use values::Result;
 
-use super::{Captured, Described, Record, record::DESCRIPTION};
+use super::{Captured, Described, Record, record::DESCRIPTION, records};
 use crate::Owed;
 
 const NO_TABLE: Id = 0;
@@ -52,6 +52,24 @@ impl Event {
         let mut captured = None;
         self.note(&mut captured)?;
         Ok(captured.unwrap_or_default().pieces())
+    }
+
+    pub fn is_any_drop(rows: &[u8]) -> bool {
+        records(rows).flatten().any(|it| matches!(Self::of(it), Some(Self::Dropped | Self::DroppedDamaged)))
+    }
+
+    /// A commit's rows, after the event that a node of format 12 has not logged. Ours capture each creation, even of no rows.
+    pub fn supply(rows: Option<Bytes>, outline: Outline) -> Result<Bytes> {
+        let (is_captured, rows) = (rows.is_some(), rows.unwrap_or_default());
+        let first = records(&rows).flatten().next();
+        let lacks_lineage = |it: Record| Described::decode(it.body).is_ok_and(|it| it.lacks_lineage);
+        let event = match outline {
+            Outline::Creates if !is_captured => Self::Copied,
+            Outline::Drops if !Self::is_any_drop(&rows) => Self::Dropped,
+            Outline::Redefines if first.is_none_or(lacks_lineage) => Self::Repartitioned,
+            _ => return Ok(rows.clone()),
+        };
+        Ok([&event.alone()?.concat(), &rows[..]].concat().into())
     }
 }
 

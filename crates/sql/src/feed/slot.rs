@@ -2,7 +2,7 @@
 
 use catalog::publication::Publication;
 use parking_lot::Mutex;
-use values::{Result, Type, Value, fail};
+use values::{Result, SqlError, Type, Value, fail};
 
 use super::Lsn;
 
@@ -49,6 +49,11 @@ pub struct Slots {
 }
 
 impl Slots {
+    pub fn used_again() -> SqlError {
+        let what = "using a replication slot again in the statement that has fetched its changes";
+        SqlError::unsupported(what, "Use a statement for each call.")
+    }
+
     pub(crate) fn call(&self, call: SlotCall) -> Result<Vec<Vec<Value>>> {
         let made = self.made.lock();
         if let Some((_, rows)) = made.iter().find(|(own, _)| *own == call) {

@@ -290,6 +290,8 @@ pub struct Shelf {
     pub kept: Map<String, i64>,
     /// How many calls the statement has made of the functions for advisory locks.
     pub lock_calls: usize,
+    /// The calls by which it has consumed a slot's changes.
+    pub polls: Vec<crate::feed::SlotCall>,
     /// For `pg_stat_progress_create_index`.
     pub builds: Vec<crate::define::online::Shown>,
     pub(super) parsed: super::parsed::Parsed,

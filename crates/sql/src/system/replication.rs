@@ -122,7 +122,12 @@ pub const BUILTINS: &[Builtin] = &[
     })
     .has_effects(),
     define("pg_logical_slot_get_binary_changes", READING, Text, |context, given| {
-        rows(context, CHANGES, reading(given, true)?)
+        let poll = reading(given, true)?;
+        if context.shelf.polls.contains(&poll) {
+            return Err(Slots::used_again());
+        }
+        context.shelf.polls.push(poll.clone());
+        rows(context, CHANGES, poll)
     })
     .optional(READING.len() - 3)
     .takes_nulls()

@@ -86,7 +86,7 @@ async fn check_unaltered(import: &Import, source: &Connection<'_>, follower: &Fo
         Vec::from_iter(tenants.iter().flat_map(|it| [&it.tables, &it.partitioned, &it.sequences]).flatten());
     before.sort_by_key(|relation| relation.oid);
     let is_same = |(a, b): (&Relation, &&Relation)| {
-        (a.oid, a.at_source(), &a.columns) == (b.oid, b.at_source(), &b.columns)
+        (a.oid, a.at_source()) == (b.oid, b.at_source()) && (a.columns == b.columns || a.layout == b.layout)
     };
     ensure!(
         now.len() == before.len()
