@@ -471,6 +471,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A cursor gave rows that a later write had changed](bug-a-cursor-missed-a-later-write.md) | fixed |
 | sessions | [A deadlock was found where there was none](bug-a-deadlock-was-found-where-there-was-none.md) | fixed |
 | sessions | [A rerun on a node that could not hear stalled a healthy database for 3 s](bug-a-deaf-rerun-held-up-a-database.md) | fixed |
+| sessions | [A drop swallowed its transaction's notifications](bug-a-drop-swallowed-its-transactions-notifications.md) | fixed |
 | sessions | [A plain dump got 40001 when another session created a table](bug-a-dump-conflicted-with-new-tables.md) | fixed |
 | sessions | [A function's cursor made a whole transaction conflict](bug-a-functions-cursor-made-a-whole-transaction-conflict.md) | fixed |
 | sessions | [ROLLBACK TO closed the wrong cursors, and kept a lock](bug-a-functions-cursor-was-on-the-wrong-side-of-a-savepoint.md) | fixed |

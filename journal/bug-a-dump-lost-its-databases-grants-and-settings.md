@@ -14,3 +14,10 @@ Kind: bug. Area: sql. Status: fixed.
 **Cost.** An administrator's query that may read `datacl` also reads `pg_access`. One that wants only names does not.
 
 **Tests.** `a_dump_that_creates_its_database_keeps_its_grants_and_settings` and `a_role_sees_only_its_own_grants_and_the_settings_that_bind_it`.
+
+## A role's own limit came back as its ceiling
+
+An independent test of that fix, run by a model, let a merchant escape its quota. The administrator restores a dump, and so a timeout that the merchant had chosen was stored as a ceiling, which overrode a lower one.
+A dump now has `.chosen` after such a limit's name, which any role may store and which binds nobody. It sorts after the ceiling of the same name, whose `SET` would remove it. The test is `a_limit_that_a_role_chose_is_not_restored_as_its_ceiling`.
+
+A grant of `SELECT` could travel as a setting too. That was not built: the server cannot see `--no-privileges`, so such a dump would give rights that its maker had asked to leave out.

@@ -17,4 +17,13 @@ If they differ, the stream sends what came before, and stops with 42704. Changes
 
 It costs each stream and each poll one read of the past. A missing publication costs about 30 more, and two scans of its tables. Commits cost no more.
 
+## Changes that the comparison missed
+
+Two more such tests lost an outbox's events, a backfill inside the replacing transaction, and a table that was rebuilt under its name. And a new column stopped a slot for nothing. Sums cannot show any of these, so the writer has to.
+
+From format 13 on, a publication that is dropped or renamed leaves a hidden *trace* in the catalog until its name is taken again. A transaction that changes one of its tables logs that table's description, with no rows. A stream stops before such a commit, and compares nothing.
+A database keeps its last eight traces. Without one, as before a name's first publication, tables are still compared. No change there was ever published.
+
+**Cost.** After DROP PUBLICATION, each transaction still logs a description of each such table that it writes, and bulk writes to them go a row at a time, as they did while it existed. A stream decodes its own database's descriptions once more.
+
 The tests are in `crates/sim/tests/feed/gaps.rs`.

@@ -359,7 +359,7 @@ impl Catalog {
         self.relations().next().is_none()
             && self.defined.is_empty()
             && !self.has_rights
-            && self.publications.is_empty()
+            && self.publications.iter().all(|it| it.is_trace())
             && self.schemas.iter().all(|schema| schema.id == PUBLIC_ID)
     }
 

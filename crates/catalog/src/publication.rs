@@ -62,6 +62,26 @@ impl Publication {
     pub fn is_of_fleet(&self) -> bool {
         !self.databases.is_empty()
     }
+
+    /// What stays when its name is given up, until another takes that. It publishes nothing, but a transaction that changes its
+    /// tables still describes them. So a slot that is asked for the name can stop there.
+    pub fn trace(&self) -> Self {
+        Self {
+            id: 0,
+            name: Self::name_of_trace(&self.name),
+            operations: Operations::default(),
+            ..self.clone()
+        }
+    }
+
+    /// No client can spell it.
+    pub fn name_of_trace(name: &str) -> String {
+        format!("\0{name}")
+    }
+
+    pub fn is_trace(&self) -> bool {
+        self.name.starts_with('\0')
+    }
 }
 
 /// A publication of the fleet, ready to say which tables it has. What is listed and what is sent both go by this.

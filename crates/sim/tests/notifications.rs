@@ -220,3 +220,22 @@ fn the_listeners_of_an_idle_database_outlast_a_shutdown() {
         panic!("the second node has no database");
     });
 }
+
+#[test]
+fn a_notification_outlasts_its_databases_drop_and_is_not_for_the_next_of_that_name() {
+    on_one_node(60 * SECOND, async |cluster| {
+        let role = "CREATE ROLE clerk LOGIN PASSWORD 'secret'; GRANT SELECT ON DATABASE postgres TO clerk";
+        assert_eq!(ask(cluster, role).await, "");
+        let mut platform = listener(cluster, "postgres", "postgres", "outbox").await;
+        let mut clerk = listener(cluster, "clerk", "postgres", "outbox").await;
+        for sql in [
+            "SET search_path = shop; NOTIFY outbox, '1'; DROP DATABASE shop",
+            "SET search_path = mill; NOTIFY outbox, '2'; DROP DATABASE mill; CREATE DATABASE mill; \
+             NOTIFY outbox, '3'; GRANT SELECT ON DATABASE mill TO clerk",
+        ] {
+            assert_eq!(ask(cluster, sql).await, "");
+        }
+        assert_eq!(heard(cluster, &mut platform).await, "shop.outbox=1 mill.outbox=2 mill.outbox=3");
+        assert!(!heard(cluster, &mut clerk).await.contains('2'));
+    });
+}

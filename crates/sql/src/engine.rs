@@ -308,9 +308,7 @@ fn run_stretch(
         let managed = management.and_then(|management| {
             let before = image.clone();
             let answer = management.apply(&mut image, options.database, holds_objects)?;
-            if worker.caches.captures_all {
-                image = crate::feed::past_a_drop(&before, image.clone())?;
-            }
+            image = crate::Owed::past_a_drop(&before, image.clone(), worker.caches.captures_all)?;
             Ok(answer)
         });
         match managed {

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use pages::Image;
 
 use crate::{
-    Answer, Arguments, Notifications, Settings, Statement,
+    Answer, Arguments, DatabaseId, Notifications, Settings, Statement,
     asking::{Attention, Client, Sender, Wants},
-    feed::Captured,
+    feed::{Captured, Event},
     steering::Setting,
 };
 
@@ -64,6 +64,8 @@ impl Settings {
 #[derive(Clone, Default)]
 pub struct Owed {
     pub notifications: Option<Notifications>,
+    /// The database that it has dropped since it first notified, and the size of its notifications then.
+    pub(crate) notified_in: Option<(DatabaseId, usize)>,
     /// For the change feed. Its committer logs them with its delta.
     pub rows: Option<Captured>,
     /// The last statement that has deferred a trigger. COMMIT brings no rights or time for one to run with.
@@ -86,6 +88,34 @@ impl Owed {
         notifications.as_ref().map_or(0, Notifications::size_in_bytes)
             + rows.as_ref().map_or(0, Captured::size_in_bytes)
             + footprint.size_in_bytes()
+    }
+
+    /// The image `after` a statement that may have dropped the database, with what its transaction had to send `before` that.
+    pub(crate) fn past_a_drop(before: &Image, after: Image, captures_all: bool) -> values::Result<Image> {
+        if before.is_empty() || !after.is_empty() {
+            return Ok(after);
+        }
+        let Self { rows, notifications, notified_in, .. } = Self::of(before).cloned().unwrap_or_default();
+        let mut rows = rows.filter(|_| captures_all);
+        if captures_all {
+            if crate::is_condemned(before) { Event::DroppedDamaged } else { Event::Dropped }
+                .note(&mut rows)?;
+        }
+        let notified_in =
+            notified_in.or(notifications.as_ref().map(|it| (DatabaseId::of(before), it.size_in_bytes())));
+        Ok(Self { rows, notifications, notified_in, ..Self::default() }.put_on(after))
+    }
+
+    /// With the database whose readers may hear them. If they come from two, that takes the right to read all.
+    pub fn notified(image: &Image) -> Option<(DatabaseId, Vec<crate::Notification>)> {
+        let owed = Self::of(image)?;
+        let notifications = owed.notifications.as_ref()?;
+        let database = match owed.notified_in {
+            None => DatabaseId::of(image),
+            Some((dropped, bytes)) if bytes == notifications.size_in_bytes() => dropped,
+            Some(_) => DatabaseId::NONE,
+        };
+        Some((database, notifications.to_vec()))
     }
 
     pub(crate) fn put_on(self, image: Image) -> Image {

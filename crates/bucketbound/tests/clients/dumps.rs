@@ -198,3 +198,24 @@ async fn a_dump_that_creates_its_database_keeps_its_grants_and_settings() {
     }
     assert_same(&dumps[1], &dumps[0]);
 }
+
+#[tokio::test]
+async fn a_limit_that_a_role_chose_is_not_restored_as_its_ceiling() {
+    let Both { ours, real, .. } = &Both::start().await;
+    let send =
+        async |role, sql| run(ours.client("psql").args(["-AtqU", role, "--command", sql, "postgres"])).await;
+    let limit = "ALTER ROLE mill IN DATABASE copy SET statement_timeout";
+    send("postgres", "CREATE DATABASE copy").await;
+    send("postgres", "CREATE USER mill; GRANT ALL ON DATABASE copy, postgres TO mill").await;
+    let [ceiling, chosen] = ["'55s'", "'50s'"].map(|time| format!("{limit} = {time}"));
+    send("postgres", &ceiling).await;
+    send("mill", &chosen).await;
+    let dump = ours.dump("copy", &["--create"]).await;
+    send("postgres", "DROP DATABASE copy").await;
+    run(real.client("createuser").arg("mill")).await;
+    for server in [ours, real] {
+        server.play("postgres", dump.clone()).await;
+    }
+    let stored = send("postgres", "SELECT is_ceiling, value FROM pg_access.settings ORDER BY 1").await;
+    assert_eq!(stored, "f|50s\nt|55s");
+}

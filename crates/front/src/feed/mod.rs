@@ -6,6 +6,6 @@ pub mod slots;
 mod source;
 #[cfg(test)]
 mod tests;
-mod wanted;
+pub mod wanted;
 
 pub use source::{Commit, Feed, PATIENCE, Scope, Window, slot_is_lost};

@@ -28,11 +28,25 @@ impl Among {
     }
 }
 
-fn add_setting(details: &mut DatabaseDetails, database: &str, role: &str, name: &str, value: &str) {
+/// A dump is restored by the administrator, whose limits are ceilings. So one that a role chose has this after its name there.
+const CHOSEN: &str = ".chosen";
+
+/// The limit that such a name stands for.
+pub fn chosen_limit(name: &str) -> Option<&str> {
+    name.strip_suffix(CHOSEN).filter(|it| Limit::named(it).is_some())
+}
+
+fn add_setting(
+    details: &mut DatabaseDetails,
+    database: &str,
+    role: &str,
+    (name, value): (&str, &str),
+    is_marked: bool,
+) {
     // That one has columns of its own.
     if name != Limit::Connections.name() {
         let settings = details.settings.entry((database.into(), role.into())).or_default();
-        settings.insert(spelling(name).into(), value.into());
+        settings.insert([spelling(name), if is_marked { CHOSEN } else { "" }].concat(), value.into());
     }
 }
 
@@ -40,6 +54,7 @@ fn add_setting(details: &mut DatabaseDetails, database: &str, role: &str, name: 
 pub async fn read(
     transaction: &mut impl Transaction,
     [grants, settings]: &[Among; 2],
+    is_dump: bool,
     cancel: &Cancel,
 ) -> Result<DatabaseDetails> {
     let query = |table, among: &Among, order| {
@@ -61,15 +76,21 @@ pub async fn read(
     for [role, database, writes, _, listed, connects] in rows(&outcome.answers[0]) {
         details.grants.entry(database).or_default().push((role, privileges(&writes, &listed, &connects)));
     }
-    for [role, database, name, _, value] in rows(&outcome.answers[1]) {
-        add_setting(&mut details, &database, &role, &name, &value);
+    for [role, database, name, is_ceiling, value] in rows(&outcome.answers[1]) {
+        add_setting(
+            &mut details,
+            &database,
+            &role,
+            (&name, &value),
+            is_dump && is_ceiling != "t" && Limit::named(&name).is_some(),
+        );
     }
     Ok(details)
 }
 
 impl Access<'_> {
     /// Any other role learns only of its own, and of the settings of the databases that it may read.
-    pub fn own_details(&self, [grants, settings]: &[Among; 2]) -> DatabaseDetails {
+    pub fn own_details(&self, [grants, settings]: &[Among; 2], is_dump: bool) -> DatabaseDetails {
         let (role, mut details) = (self.current(), DatabaseDetails::default());
         let may_know = |database: &str| self.is_itself && (database == ALL || self.right(database).is_some());
         for (database, grant) in role.grants.iter().filter(|(it, _)| grants.has(it) && may_know(it)) {
@@ -79,8 +100,11 @@ impl Access<'_> {
         let all =
             role.settings.iter().map(|it| (&*role.name, it)).chain(of_databases.iter().map(|it| ("", it)));
         for (role, (database, stored)) in all.filter(|(_, (it, _))| settings.has(it) && may_know(it)) {
-            for (name, value) in stored.limits.iter().chain(&stored.defaults) {
-                add_setting(&mut details, database, role, name, value);
+            for (name, value, is_ceiling) in &stored.limits {
+                add_setting(&mut details, database, role, (name, value), is_dump && !is_ceiling);
+            }
+            for (name, value) in &stored.defaults {
+                add_setting(&mut details, database, role, (name, value), false);
             }
         }
         details

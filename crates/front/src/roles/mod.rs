@@ -120,8 +120,8 @@ struct Stored {
     ceilings: Amounts,
     /// Limits that the role set for itself.
     chosen: Amounts,
-    /// Both, as they were written. Ceilings come last.
-    limits: Vec<(String, String)>,
+    /// Both, as they were written. Ceilings say so, and come last.
+    limits: Vec<(String, String, bool)>,
     /// All other settings.
     defaults: Vec<(String, String)>,
     is_read_only: bool,
@@ -135,7 +135,7 @@ impl Stored {
         match Limit::named(&name) {
             Some(limit) => {
                 amounts[limit] = limit.parse(&value).ok();
-                self.limits.insert(if is_ceiling { self.limits.len() } else { 0 }, (name, value));
+                self.limits.insert(if is_ceiling { self.limits.len() } else { 0 }, (name, value, is_ceiling));
             }
             None => self.defaults.push((name, value)),
         }

@@ -316,10 +316,12 @@ write("UPDATE roles SET member_of = array_remove(member_of, $1) WHERE member_of 
                 false => amending(role, database, "$2 IN (database, '')", *privileges, false).into(),
             }
         }
-        RoleAction::Reset { database, name } => resetting(by, role, database.as_deref(), name.as_deref()),
+        RoleAction::Reset { database, name } => resetting(by, role, database.as_deref(), name.as_deref(), by.is_administrator()),
         RoleAction::Set { database, name, values } => {
-            let mut statements = resetting(by, role, database.as_deref(), Some(name));
-            let is_ceiling = flag(by.is_administrator() && Limit::named(name).is_some());
+            let chosen = super::details::chosen_limit(name);
+            let (name, binds) = (chosen.unwrap_or(name), by.is_administrator() && chosen.is_none());
+            let mut statements = resetting(by, role, database.as_deref(), Some(name), binds);
+            let is_ceiling = flag(binds && Limit::named(name).is_some());
             let row = [role, database.as_deref().unwrap_or(ALL), name, is_ceiling, &values[0]];
             statements.push(write("INSERT INTO settings VALUES ($1, $2, $3, $4, $5)", &row));
             // The count is kept only to be checked.
@@ -349,12 +351,18 @@ fn must_exist(database: &str) -> Routed {
 }
 
 /// As in PostgreSQL, RESET ALL leaves CONNECTION LIMIT alone.
-fn resetting(by: &Access, role: &str, database: Option<&str>, name: Option<&str>) -> Vec<Routed> {
+fn resetting(
+    by: &Access,
+    role: &str,
+    database: Option<&str>,
+    name: Option<&str>,
+    ceilings_too: bool,
+) -> Vec<Routed> {
     let (compared, name) = name.map_or(("<>", Limit::Connections.name()), |name| ("=", name));
     let delete = format!(
         "DELETE FROM settings WHERE role = $1 AND database = $2 AND name {compared} $3 AND ($4 OR NOT is_ceiling)"
     );
-    let delete = write(&delete, &[role, database.unwrap_or(ALL), name, flag(by.is_administrator())]);
+    let delete = write(&delete, &[role, database.unwrap_or(ALL), name, flag(ceilings_too)]);
     // A role's own change touches no other database, whose lock it could be made to wait for.
     database.filter(|_| by.is_administrator()).map(must_exist).into_iter().chain([delete]).collect()
 }

@@ -101,6 +101,7 @@ impl<B: Backend> Session<'_, B> {
         }
         self.access.check_change(&change)?;
         let RoleAction::Set { database, name, values } = &mut change.action else { return Ok(change) };
+        let name = crate::roles::details::chosen_limit(name).unwrap_or(name);
         let value = if values.is_empty() { self.show(name)? } else { Settings::text_to_store(name, values)? };
         if name.len() + value.len() > MAX_STORED_BYTES {
             fail!(LIMIT_EXCEEDED, "a stored setting may hold at most {MAX_STORED_BYTES} bytes");

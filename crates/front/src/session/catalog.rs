@@ -233,17 +233,21 @@ impl<B: Backend> Session<'_, B> {
             (true, true) => Among::One(self.own.to_string()),
             (true, false) => Among::All,
         };
-        let asked = [grants, settings];
+        let (asked, is_dump) = ([grants, settings], self.is_dumping());
         let details = if asked == [Among::None, Among::None] || !self.backend.takes_database_details() {
             return Ok(());
         } else if !self.access.is_administrator() {
-            self.access.own_details(&asked)
+            self.access.own_details(&asked, is_dump)
         } else if self.is_there(&roles::ROLES_DATABASE.into(), beside, None).await? {
             self.run_pending_in_passing().await?;
             let limit = self.block.sent_time.and(self.time_limit()).limit();
             let transaction = self.block.interactive.get_or_insert_with(|| self.backend.begin());
             self.watch
-                .limit(limit, &self.cancel, pin!(roles::details::read(transaction, &asked, &self.cancel)))
+                .limit(
+                    limit,
+                    &self.cancel,
+                    pin!(roles::details::read(transaction, &asked, is_dump, &self.cancel)),
+                )
                 .await?
         } else {
             return Ok(());

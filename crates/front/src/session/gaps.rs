@@ -1,19 +1,42 @@
 //! Finds the stretches of a slot's backlog in which its publication did not exist.
 //!
 //! A database records a row only for the publications that it then has. So a stream that is asked for a younger one, or for one
-//! that was dropped and made again, must stop where PostgreSQL would. No record says whether rows changed in such a stretch,
-//! so its tables are compared at both ends.
+//! that was dropped and made again, must stop where PostgreSQL would. A dropped one leaves a [trace](Publication::trace), which
+//! marks each commit that it would have published. Where there is none, its tables are compared at both ends of the stretch.
 
-use sql::feed::{Lsn, Publication};
+use sql::feed::{Described, Lsn, Publication, Record, records};
 use values::{Result, SqlError, SqlState};
 
 use super::Session;
-use crate::{Backend, feed::lookup::Lookup, roles::store::rows};
+use crate::{
+    Backend, Window,
+    feed::{lookup::Lookup, wanted::Wanted},
+    roles::store::rows,
+};
 
 pub struct Gap {
     /// The last moment whose changes can be sent.
     pub after: u64,
     pub error: SqlError,
+}
+
+impl Gap {
+    /// Before the window's first commit that has changed a table of a wanted publication's trace.
+    pub fn marked_in(window: &Window, wanted: &Wanted, now: u64) -> Option<Self> {
+        let first_of = |publication: &Publication| {
+            let trace = Publication::name_of_trace(&publication.name);
+            let is_missed = |table: Described| {
+                table.publications.iter().any(|(name, _)| *name == trace)
+                    && table.published_by(publication).is_none()
+            };
+            let is_mark =
+                |it: Record| it.operation.is_none() && Described::decode(it.body).is_ok_and(is_missed);
+            let own = window.commits.iter().filter(|it| it.database == wanted.own);
+            let stamp = own.filter(|it| records(&it.rows).flatten().any(is_mark)).map(|it| it.stamp).min()?;
+            Some(Self { after: stamp - 1, error: was_missing(&publication.name, now) })
+        };
+        wanted.named.iter().filter(|it| !it.is_of_fleet()).filter_map(first_of).min_by_key(|gap| gap.after)
+    }
 }
 
 impl<B: Backend> Session<'_, B> {
@@ -53,11 +76,12 @@ impl<B: Backend> Session<'_, B> {
         Ok(None)
     }
 
-    /// The id of that publication if it existed, or else of the one that had its name.
+    /// The id of that publication if it existed, or else of the one that had its name, or of its trace.
     async fn meant_at(&mut self, moment: u64, wanted: &Publication) -> Result<Option<u32>> {
         let all = self.all_publications_at(moment).await?;
         let itself = all.iter().find(|it| it.id == wanted.id);
-        Ok(itself.or_else(|| all.iter().find(|it| it.name == wanted.name)).map(|it| it.id))
+        let names = [wanted.name.clone(), Publication::name_of_trace(&wanted.name)];
+        Ok(itself.or_else(|| all.iter().find(|it| names.contains(&it.name))).map(|it| it.id))
     }
 
     /// An array of their oids.

@@ -255,10 +255,11 @@ impl<B: Backend> Session<'_, B> {
         if stream.gap.is_none() && passed < window.through {
             stream.gap = Some(Box::pin(self.first_gap(&stream.encoder.wanted.named, passed)).await?);
         }
-        match &stream.gap {
-            Some(Some(gap)) if passed >= gap.after => return Err(gap.error.clone()),
-            Some(Some(gap)) => window.end_by(gap.after),
-            _ => {}
+        let marked = Gap::marked_in(window, &stream.encoder.wanted, self.now() as u64);
+        match stream.gap.iter().flatten().chain(&marked).min_by_key(|gap| gap.after) {
+            Some(gap) if passed >= gap.after => return Err(gap.error.clone()),
+            Some(gap) => window.end_by(gap.after),
+            None => {}
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use host::{Host, POLL_EVERY};
 use pages::{Difference, Image, PAGE_FOOTPRINT, PAGE_SIZE};
 use protocol::{Log, Outcome, Ticket, Timestamp, Tip};
-use sql::{DatabaseId, FREE_BYTES, NEGLIGIBLE_BYTES, Owed, Reservation};
+use sql::{FREE_BYTES, NEGLIGIBLE_BYTES, Owed, Reservation};
 
 use super::{
     notifier::Notifier,
@@ -77,8 +77,7 @@ impl Writer {
         if stamp.is_none() {
             super::capture::leave_positions_for_rows(&self.shared.clock, &image);
         }
-        let notified = Owed::of(&image)
-            .and_then(|owed| Some((DatabaseId::of(&image), owed.notifications.as_ref()?.to_vec())));
+        let notified = Owed::notified(&image);
         let image = if image.note().is_some() { image.with_note(None) } else { image };
         let kept = self.reserve_base(part, base, &image, &delta, prepare.is_some())?;
         let written = (delta.len() > FREE_BYTES).then(|| image.bytes_written_since(&base.state));

@@ -20,6 +20,17 @@ fn a_slot_stops_exactly_if_its_tables_changed_while_its_publication_was_missing(
             (&[CREATE, "CREATE TABLE other AS SELECT 1", "CREATE INDEX ON dues (n)", PUBLISH], "1"),
             (&[PUBLISH, CREATE, WRITE, DROP, PUBLISH], "2"),
             (&[PUBLISH, CREATE, WRITE, &replace], "2"),
+            (&[PUBLISH, CREATE, DROP, "ALTER TABLE dues ADD note text", PUBLISH], "1"),
+            (
+                &[
+                    PUBLISH,
+                    CREATE,
+                    "ALTER PUBLICATION feed RENAME TO x",
+                    WRITE,
+                    "ALTER PUBLICATION x RENAME TO feed",
+                ],
+                "2",
+            ),
         ] {
             on_one_node(100 * SECOND, async |cluster| {
                 let own = async |sql| ask_as(cluster, "postgres", database, sql).await;
@@ -28,6 +39,31 @@ fn a_slot_stops_exactly_if_its_tables_changed_while_its_publication_was_missing(
                 }
                 assert_eq!(own(INSERTS).await, expected, "{database}: {steps:?}");
             });
+        }
+    }
+}
+
+#[test]
+fn no_change_passes_while_a_name_is_given_up_wherever_the_commits_fall() {
+    let outbox = "INSERT INTO dues VALUES (5); DELETE FROM dues WHERE n = 5";
+    let swap =
+        format!("{WRITE}; CREATE TABLE new AS TABLE dues; DROP TABLE dues; ALTER TABLE new RENAME TO dues");
+    for leave in [DROP, "ALTER PUBLICATION feed RENAME TO x; DROP PUBLICATION x"] {
+        for change in [WRITE, "UPDATE dues SET n = 2", "TRUNCATE dues", "DELETE FROM dues", outbox, &swap] {
+            for [first, second] in [["", ""], ["COMMIT;", ""], ["", "COMMIT;"], ["COMMIT;"; 2]] {
+                on_one_node(100 * SECOND, async |cluster| {
+                    let own = async |sql: &str| ask_as(cluster, "postgres", "shop", sql).await;
+                    let gap = format!("{leave}; {first} {change}; {second} {PUBLISH}");
+                    for sql in ["CREATE TABLE dues (n int)", PUBLISH, CREATE, WRITE, &gap, WRITE] {
+                        assert_eq!(own(sql).await, if sql == CREATE { "slot" } else { "" }, "{sql}");
+                    }
+                    assert_eq!([own(INSERTS).await, own(INSERTS).await], ["1", "42704"], "{gap}");
+                    let listed = "SELECT pubname FROM pg_publication UNION SELECT pubname FROM pg_publication_tables \
+                        UNION SELECT 'member' FROM pg_publication_rel";
+                    assert_eq!(own(&format!("{DROP}; {listed}")).await, "");
+                    assert_eq!(own("ALTER TABLE dues SET UNLOGGED").await, "");
+                });
+            }
         }
     }
 }

@@ -21,6 +21,8 @@ use crate::{
 
 /// Every transaction repeats the names of those that its tables are in.
 const MAX_PUBLICATIONS: usize = 100;
+/// Beyond this the oldest goes, and a slot has to compare its tables instead.
+const MOST_TRACES: usize = 8;
 const MAX_PATTERNS: usize = 1000;
 
 fn operation(name: &str) -> Result<Operations> {
@@ -47,6 +49,9 @@ impl Definer<'_> {
         };
         if self.runner.connection.context().database == ALWAYS_THERE {
             self.publish_event(Event::Republished)?;
+        }
+        if matches!(change, Change::Drop { .. } | Change::Rename(_)) {
+            self.leave_trace(&publication);
         }
         match change {
             Change::Drop { if_exists: _ } => return Ok(()),
@@ -99,8 +104,20 @@ impl Definer<'_> {
                 }
             }
         }
-        self.catalog.publications.insert(found.unwrap_or(self.catalog.publications.len()), publication);
+        let (all, trace) = (&mut self.catalog.publications, Publication::name_of_trace(&publication.name));
+        all.insert(found.unwrap_or(all.partition_point(|it| !it.is_trace())), publication);
+        all.retain(|it| it.name != trace);
         Ok(())
+    }
+
+    /// Traces come after all publications.
+    fn leave_trace(&mut self, publication: &Publication) {
+        if Lineage::is_recorded() && !publication.is_of_fleet() {
+            let all = &mut self.catalog.publications;
+            let first = all.partition_point(|it| !it.is_trace());
+            all.push(publication.trace());
+            all.drain(first..first.max(all.len().saturating_sub(MOST_TRACES)));
+        }
     }
 
     fn free_for_publication(&self, name: &str) -> Result<String> {
@@ -109,7 +126,7 @@ impl Definer<'_> {
             return crate::naming::no_schema(&context.database);
         } else if self.catalog.publications.iter().any(|it| it.name == name) {
             fail!(DUPLICATE_OBJECT, "publication \"{name}\" already exists");
-        } else if self.catalog.publications.len() >= MAX_PUBLICATIONS {
+        } else if self.catalog.publications.partition_point(|it| !it.is_trace()) >= MAX_PUBLICATIONS {
             fail!(LIMIT_EXCEEDED, "a database can have at most {MAX_PUBLICATIONS} publications");
         }
         Ok(name.into())
@@ -198,7 +215,8 @@ impl Definer<'_> {
 
     /// Its changes would cease to be published without a word.
     pub(super) fn check_listed_tables(&self) -> Result<()> {
-        let is_listed = |id| self.catalog.publications.iter().any(|it| it.members.contains(id));
+        let is_listed =
+            |id| self.catalog.publications.iter().any(|it| !it.is_trace() && it.members.contains(id));
         match self.catalog.tables.iter().find(|table| table.unlogged && is_listed(&table.id)) {
             Some(table) => fail!(
                 WRONG_OBJECT_STATE,

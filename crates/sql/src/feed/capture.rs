@@ -160,6 +160,8 @@ pub struct Published {
     pub is_full: bool,
     /// What its own database publishes, and could not for want of a replica identity.
     refused: Operations,
+    /// It is only in [traces](catalog::publication::Publication::trace), so its rows are left out.
+    is_only_traced: bool,
 }
 
 impl Published {
@@ -229,6 +231,7 @@ impl Published {
             columns: columns().map(|(at, column)| (at, column.ty, is_key(at))).collect(),
             is_full: key.is_none(),
             refused,
+            is_only_traced: !captures_all && catalog.publications_of(table).all(|it| it.is_trace()),
         }))
     }
 
@@ -289,7 +292,7 @@ impl Published {
             captured.described.push((self.id, self.digest));
             self.describe(captured, Lineage::is_recorded())?;
         }
-        captured.add(Record::kind(operation), self.id, write)
+        if self.is_only_traced { Ok(()) } else { captured.add(Record::kind(operation), self.id, write) }
     }
 
     fn describe(&self, captured: &mut Captured, with_lineage: bool) -> Result<()> {

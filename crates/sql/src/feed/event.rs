@@ -3,15 +3,12 @@
 //! Only the fact is logged. A reader looks up the rest in the database's past, so a copy and a drop take no longer for the feed.
 //! An event is stored as the description of a table that cannot exist, which a node that does not know of it passes over.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use catalog::Id;
-use pages::{Image, Outline};
+use pages::Outline;
 use values::Result;
 
 use super::{Captured, Described, Record, record::DESCRIPTION, records};
-use crate::Owed;
 
 const NO_TABLE: Id = 0;
 
@@ -71,14 +68,4 @@ impl Event {
         };
         Ok([&event.alone()?.concat(), &rows[..]].concat().into())
     }
-}
-
-/// The image `after` a statement that may have dropped the database, with what its transaction had captured `before` that.
-pub(crate) fn past_a_drop(before: &Image, after: Image) -> Result<Image> {
-    if before.is_empty() || !after.is_empty() {
-        return Ok(after);
-    }
-    let mut rows = Owed::of(before).and_then(|owed| owed.rows.clone());
-    if crate::is_condemned(before) { Event::DroppedDamaged } else { Event::Dropped }.note(&mut rows)?;
-    Ok(after.with_note(Some(Arc::new(Owed { rows, ..Owed::default() }))))
 }

@@ -12,7 +12,6 @@ pub use capture::{Captured, Round, Switch};
 pub use catalog::publication::{OfFleet, Operation, Operations, Patterns, Publication};
 pub use command::{ReplicationCommand, Snapshot};
 pub use event::Event;
-pub(crate) use event::past_a_drop;
 pub use lsn::Lsn;
 pub use record::{Described, DescribedColumn, Lineage, Record, records};
 pub use slot::{ListedSlot, SlotCall, Slots, decode_publications};

@@ -36,7 +36,7 @@ pub const TABLES: &[Table] = &[
                 .catalog
                 .publications
                 .iter()
-                .filter(|it| !(is_dumped && it.is_of_fleet()))
+                .filter(|it| !(it.is_trace() || is_dumped && it.is_of_fleet()))
                 .map(of)
                 .collect()
         },
@@ -171,13 +171,19 @@ pub const BUILTINS: &[Builtin] = &[
 ];
 
 fn members(context: &Context) -> impl Iterator<Item = (catalog::Id, catalog::Id)> {
-    context.catalog.publications.iter().flat_map(|it| it.members.iter().map(|member| (it.id, *member)))
+    context
+        .catalog
+        .publications
+        .iter()
+        .filter(|it| !it.is_trace())
+        .flat_map(|it| it.members.iter().map(|member| (it.id, *member)))
 }
 
 fn published(context: &Context) -> impl Iterator<Item = (&Publication, &catalog::Table)> {
     let tables = context.catalog.tables.iter().filter(|table| !table.is_partitioned());
     tables
         .flat_map(|table| context.catalog.publications_of(table).map(move |publication| (publication, table)))
+        .filter(|(it, _)| !it.is_trace())
 }
 
 fn describe(slot: &ListedSlot) -> Row {
