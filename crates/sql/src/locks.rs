@@ -5,6 +5,7 @@ mod definitions;
 mod findings;
 mod footprint;
 mod notes;
+mod prelude;
 mod replay;
 mod trace;
 
@@ -17,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub use self::{
     findings::{Findings, RowName},
     footprint::Footprint,
+    prelude::Prelude,
 };
 pub(crate) use self::{
     findings::{Look, Order},

@@ -162,7 +162,8 @@ impl<'a> Transaction<'a> {
             }
             if let Some((first, mut shortage)) = context.counters.end(answers.len(), ends_run, drawn) {
                 shortage.confined_to = statement.confined_to;
-                context.stop = Some(Stop::Short(first, shortage));
+                let prelude = context.locks.prelude(&answers[..first]);
+                context.stop = Some(Stop::Short(first, shortage, Box::new(prelude)));
                 fail!(CANCELED, "the run was stopped");
             }
             // The session shows no answer from before a question, so its first try need leave no gaps in sequences.

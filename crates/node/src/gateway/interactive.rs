@@ -219,6 +219,9 @@ impl Interactive {
                 Err(Refusal::Outdated) => Box::pin(self.answer_on_newer(index, &statements, cancel)).await,
                 answered => answered,
             };
+            if matches!(&answered, Err(Refusal::Short(..))) {
+                self.touched[index].steps.note_shortage();
+            }
             match answered {
                 Ok(results) => break results,
                 // A `setval` is never undone, so its argument must come from a version that is confirmed.
@@ -557,7 +560,7 @@ impl Interactive {
     }
 
     fn unpin(&self, touched: &Touched, ended: Option<Token>) {
-        if touched.footing != Footing::Tip {
+        if touched.footing != Footing::Tip || ended.is_some() {
             self.tell_owner(touched, Notice::Unpin(touched.pin, ended));
         }
     }

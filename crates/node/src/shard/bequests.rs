@@ -2,9 +2,12 @@
 //!
 //! They arrive before the lease exists, so they are in force from the first request. Each is kept here until its
 //! transaction has a pin with us, or has ended. Those who were only waiting ask again.
+//!
+//! So are the locks of a step that has stopped for a sequence, since it leaves no pin.
 
 use std::{ops::Range, sync::Arc};
 
+use host::Map;
 use parking_lot::Mutex;
 use protocol::{Epoch, ShardId};
 
@@ -19,7 +22,7 @@ struct Kept {
 }
 
 #[derive(Default)]
-pub struct Bequests(Mutex<Vec<Kept>>);
+pub struct Bequests(Mutex<Map<Token, Vec<Kept>>>);
 
 impl Bequests {
     pub fn accept(&self, shard: &ShardId, epoch: Epoch, bequests: Vec<Bequest>) {
@@ -30,28 +33,47 @@ impl Bequests {
                 Claimant { transaction: claim.token, process, node: Some(claim.node), is_firm: false },
                 granted,
             );
-            self.0.lock().push(Kept { shard: (shard.clone(), epoch), claim, locks: locks.clone(), holder });
+            self.0.lock().entry(claim.token).or_default().push(Kept {
+                shard: (shard.clone(), epoch),
+                claim,
+                locks: locks.clone(),
+                holder,
+            });
+        }
+    }
+
+    pub fn keep(&self, shard: &super::state::Shard, claim: Claim, holder: Arc<Holder>) {
+        let mut all = self.0.lock();
+        let own = all.entry(claim.token).or_default();
+        if !own.iter().any(|it| Arc::ptr_eq(&it.holder, &holder)) {
+            let locks = shard.row_locks.get_or_init(Arc::default).clone();
+            own.push(Kept { shard: (shard.id.clone(), shard.epoch), claim, locks, holder });
         }
     }
 
     pub fn locks_on(&self, shard: &ShardId, epoch: Epoch) -> Option<Arc<RowLocks>> {
-        self.0.lock().iter().find(|it| it.shard.0 == *shard && it.shard.1 == epoch).map(|it| it.locks.clone())
+        let all = self.0.lock();
+        all.values()
+            .flatten()
+            .find(|it| it.shard.0 == *shard && it.shard.1 == epoch)
+            .map(|it| it.locks.clone())
     }
 
     pub fn claims(&self) -> Vec<Claim> {
-        self.0.lock().iter().map(|it| it.claim).collect()
+        self.0.lock().values().flatten().map(|it| it.claim).collect()
     }
 
     pub fn unlock(&self, transaction: Token, shard: &ShardId, steps: Range<usize>) {
-        let kept = self.0.lock();
-        let own = kept.iter().find(|it| it.claim.token == transaction && it.shard.0 == *shard);
-        own.inspect(|it| it.holder.undo(steps));
+        let all = self.0.lock();
+        let own = all.get(&transaction).into_iter().flatten().filter(|it| it.shard.0 == *shard);
+        own.for_each(|it| it.holder.undo(steps.clone()));
     }
 
     /// On one shard, or on all.
     pub fn forget(&self, transaction: Token, shard: Option<&ShardId>) {
-        self.0
-            .lock()
-            .retain(|it| it.claim.token != transaction || shard.is_some_and(|shard| it.shard.0 != *shard));
+        let mut all = self.0.lock();
+        let mut own = all.remove(&transaction).unwrap_or_default();
+        own.retain(|it| shard.is_some_and(|shard| it.shard.0 != *shard));
+        all.extend((!own.is_empty()).then_some((transaction, own)));
     }
 }

@@ -159,6 +159,8 @@ pub struct Holder {
     pub holds_since: Mutex<Version>,
     /// Rows that its searches may pass over, though the snapshot that it has moved to has them.
     pub written_by_others: Mutex<Set<Target>>,
+    /// Its step has taken locks and stopped for a sequence. The snapshot on which it goes on may be too old for them.
+    pub is_interrupted: AtomicBool,
     is_broken: AtomicBool,
 }
 
@@ -225,13 +227,14 @@ impl RowLocks {
         self.is_in_use.store(true, SeqCst);
         let (known, _) = state.holders.entry(transaction).or_default();
         known.upgrade().unwrap_or_else(|| {
-            let (reservation, holds_since, written_by_others, is_broken) = Default::default();
+            let (reservation, holds_since, written_by_others, is_interrupted, is_broken) = Default::default();
             let holder = Arc::new(Holder {
                 locks: self.clone(),
                 transaction,
                 reservation,
                 holds_since,
                 written_by_others,
+                is_interrupted,
                 is_broken,
             });
             *known = Arc::downgrade(&holder);

@@ -51,11 +51,27 @@ pub struct Ran {
     /// See [`sql::Run::unanswered`].
     pub unanswered: Option<Box<sql::Answer>>,
     pub footprint: Box<Footprint>,
+    /// Only a step can have this. Its answers then serve only to list the locks that must come first.
+    pub short: Option<Box<Short>>,
     /// From the image that it ran on, if that was worked out on the run's own thread.
     delta: Option<Difference>,
     /// The first lock that its answers list.
     first_lock: Option<Box<Obstacle>>,
     round: sql::feed::Round,
+}
+
+/// The statement at `index` needs values from a sequence.
+pub struct Short {
+    index: usize,
+    pub shortage: Box<sql::Shortage>,
+    /// See [`sql::locks::Prelude::tentative`].
+    pub tentative: usize,
+}
+
+impl From<Short> for Refusal {
+    fn from(Short { index, shortage, .. }: Short) -> Self {
+        Self::Short(index, shortage)
+    }
 }
 
 /// A new image, and the delta that gives it.
@@ -108,6 +124,7 @@ impl Ran {
         self.results.answers.truncate(index);
         self.drawn.retain(|drawn| drawn.statement < index);
         (self.results.error, self.image, self.unanswered) = (Some(error), None, None);
+        self.short = None;
     }
 
     /// Fails a part that wrote too much. It is an error like any other, which follows the part's answers.
@@ -138,6 +155,8 @@ pub struct Effort {
     pub lost: Option<Box<PageError>>,
     /// See [`Listing::Contents`](sql::locks::Listing::Contents).
     pub compares_rows: bool,
+    /// Its caller deals with a run that is [`Short`].
+    pub locks_first: bool,
     /// For a step: see [`Locking::refused`](sql::locks::Locking::refused).
     pub refused: Vec<Wanted>,
     /// Set once it has met a locked row.
@@ -391,6 +410,9 @@ impl Runner {
         effort: &mut Effort,
     ) -> Result<Ran, Refusal> {
         let stop = match performed {
+            Ok(Ran { short: Some(short), .. }) if !part.keeps_locks(goal) || !effort.locks_first => {
+                return Err((*short).into());
+            }
             Ok(mut ran) => {
                 effort.passing.iter().for_each(|passing| passing.secure(shard, &ran.footprint));
                 if let Some(first) = ran.first_lock.take().filter(|_| !part.keeps_locks(goal)) {
@@ -428,7 +450,7 @@ impl Runner {
             Stop::Needs(_, template) => return Err(Refusal::Needs(template)),
             Stop::Canceled => return Err(Refusal::Canceled),
             Stop::OverLimit(error) => return Err(Refusal::Failed(error)),
-            Stop::Short(index, shortage) => return Err(Refusal::Short(index, Box::new(shortage))),
+            Stop::Short(..) => unreachable!("it has been made a result"),
         }
         Err(Need::Thread.into())
     }
@@ -655,7 +677,7 @@ fn perform(
     match attempt(false) {
         Err(Halt::Conflict) => attempt(true),
         // It may have failed for a job that its client never had.
-        Ok(free) if free.image.is_none() => match attempt(true) {
+        Ok(free) if free.image.is_none() && free.short.is_none() => match attempt(true) {
             Err(Halt::Conflict) => Ok(free),
             kept => kept,
         },
@@ -676,14 +698,29 @@ fn perform_once(
     let (image, earlier) = overlay.map_or((image, &part.earlier[..]), |overlay| (overlay, &[]));
     let options = RunOptions { limits: part.terms.limits, is_past: part.terms.as_of.is_some(), ..options };
     let statements: Vec<_> = earlier.iter().map(|step| &step.statement).chain(&part.statements).collect();
+    let mut short = None;
     let sql::Run { mut answers, result, mut drawn, unanswered, footprint } =
-        run(image, &statements, &options).map_err(|stop| match stop {
-            Stop::Short(index, _) if index < earlier.len() => Halt::Conflict,
-            Stop::Short(index, shortage) => Halt::Stopped(Stop::Short(index - earlier.len(), shortage)),
-            // It only read when its client was answered.
-            Stop::Needs(index, _) if index < earlier.len() => Halt::Conflict,
-            other => Halt::Stopped(other),
-        })?;
+        match run(image, &statements, &options) {
+            Ok(run) => run,
+            // The second only read when its client was answered.
+            Err(Stop::Short(index, ..) | Stop::Needs(index, _)) if index < earlier.len() => {
+                return Err(Halt::Conflict);
+            }
+            Err(Stop::Short(index, shortage, prelude)) => {
+                let sql::locks::Prelude { mut answers, tentative } = *prelude;
+                short = Some(Box::new(Short {
+                    index: index - earlier.len(),
+                    shortage: shortage.into(),
+                    tentative,
+                }));
+                let (unanswered, result) = (
+                    answers.pop().map(Box::new),
+                    Err(SqlError::new(SqlState::CANCELED, "the run was stopped")),
+                );
+                sql::Run { answers, result, drawn: Vec::new(), unanswered, footprint: Footprint::default() }
+            }
+            Err(other) => return Err(Halt::Stopped(other)),
+        };
     let lock_of = |(at, answer): (usize, &sql::Answer)| {
         let (statement, has_handlers) = (at.checked_sub(earlier.len()), answer.guarded.is_some());
         Some(Box::new(Obstacle { wanted: *answer.locks.first()?, statement, has_handlers }))
@@ -709,6 +746,7 @@ fn perform_once(
         drawn,
         unanswered,
         footprint: footprint.into(),
+        short,
         delta: None,
         first_lock,
         round,

@@ -7,7 +7,10 @@ mod arrival;
 mod locks;
 mod windows;
 
-use std::{pin::pin, sync::Arc};
+use std::{
+    pin::pin,
+    sync::{Arc, atomic::Ordering::SeqCst},
+};
 
 use front::{Cancel, Reads, Terms};
 use host::Host;
@@ -128,6 +131,8 @@ impl Overlays {
         let (mut pin, image, mut ran) = loop {
             runs.next().ok_or(Cause::Conflict)?;
             let on = |version| self.pins.make(shard, version, Basis::Nothing, part.claim);
+            let is_interrupted = locks.as_ref().is_some_and(|it| it.is_interrupted.load(SeqCst));
+            let checks_all = footing == Footing::Overlay || is_interrupted && newer.is_none();
             let mut pin = match newer.take() {
                 Some(version) => on(version),
                 None if !is_new => self.pins.get(token, shard)?,
@@ -154,7 +159,7 @@ impl Overlays {
                 .health
                 .unless_canceled(
                     cancel,
-                    pin!(self.take_locks(shard, part, &mut pin, &ran, may_wait, footing)),
+                    pin!(self.take_locks(shard, part, &mut pin, &ran, may_wait, checks_all)),
                 )
                 .await?;
             match taken {
@@ -177,6 +182,18 @@ impl Overlays {
             }
             locks = pin.locks;
         };
+        pin.locks.iter().for_each(|holder| holder.is_interrupted.store(ran.short.is_some(), SeqCst));
+        if let Some(short) = ran.short {
+            if let (Some(holder), Some(claim)) = (pin.locks, part.claim) {
+                self.pins.bequests.keep(shard, claim, holder);
+            }
+            // A `setval` is never undone, so its argument must come from a version that is confirmed.
+            if short.shortage.sets() && footing == Footing::Newest {
+                let ticket = self.prover.ticket(&pin.base, Reads::Confirmed);
+                Box::pin(self.health.unless_canceled(cancel, self.prover.settle(ticket, false))).await?;
+            }
+            return Err((*short).into());
+        }
         // A step that only takes the locks for a joint snapshot needs them all until then.
         if let Some(holder) = pin.locks.as_ref().filter(|_| reveal.when_settled || footing != Footing::Newest)
         {
@@ -248,7 +265,7 @@ impl Overlays {
             image = restored.map_or(image, |change| change.image);
         }
         let mut effort = windows::effort_on(pin, part);
-        effort.refused = refused.to_vec();
+        (effort.refused, effort.locks_first) = (refused.to_vec(), true);
         pin.reader.tenant.get_or_init(|| part.tenant().clone());
         let before = image.fetched_so_far();
         let ran = pin

@@ -2,6 +2,7 @@
 
 mod claims;
 mod cycles;
+mod sequences;
 
 use futures::join;
 use lab::client::{Connection, Login};
@@ -755,6 +756,32 @@ fn a_change_of_a_keys_type_waits_for_the_locks_on_its_rows() {
             "55P03"
         );
     });
+}
+
+#[test]
+fn a_definition_that_renames_rows_waits_for_their_locks() {
+    let parent = "CREATE TABLE every (id int PRIMARY KEY) PARTITION BY RANGE (id)";
+    let keyed =
+        "CREATE TYPE kind AS ENUM ('a'); CREATE TABLE jobs (id int, k kind DEFAULT 'a', PRIMARY KEY (k, id))";
+    for (set_up, change) in [
+        (
+            format!("{parent}; CREATE TABLE jobs PARTITION OF every DEFAULT"),
+            "TABLE every DETACH PARTITION jobs",
+        ),
+        (format!("{parent}; {JOBS}"), "TABLE every ATTACH PARTITION jobs DEFAULT"),
+        (keyed.into(), "TYPE kind RENAME VALUE 'a' TO 'b'"),
+        ("CREATE TABLE jobs (id int, note int)".into(), "TABLE jobs ALTER note TYPE text"),
+        (JOBS.into(), "TABLE jobs ALTER id TYPE int USING id + 1"),
+    ] {
+        on_three_nodes(async |cluster| {
+            let (mut worker, mut admin) =
+                two_after(cluster, &format!("{set_up}; INSERT INTO jobs VALUES (1)")).await;
+            assert_eq!(worker.say(&format!("BEGIN; {NEXT_JOB}")).await, "1");
+            let alter = format!("SET lock_timeout = 500; ALTER {change}");
+            assert_eq!(admin.say(&alter).await, "55P03", "{change}");
+            assert_eq!([worker.say("COMMIT").await, admin.say(&alter).await], ["", ""], "{change}");
+        });
+    }
 }
 
 #[test]

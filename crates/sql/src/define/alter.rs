@@ -596,6 +596,10 @@ impl Definer<'_> {
     pub(super) fn rebuild(&self, id: Id, changed: &[(usize, String)]) -> Result<()> {
         let table = self.catalog.table(id);
         let name = layout::table(table);
+        if table.primary_key().is_none() || changed.iter().any(|(at, _)| layout::locator(table).contains(at))
+        {
+            self.runner.connection.context().locks.note_new_row_names(self.catalog.locked_as(table));
+        }
         self.sqlite(&format!("ALTER TABLE {name} RENAME TO {OLD_TABLE}"))?;
         self.store_table(id)?;
         let value =

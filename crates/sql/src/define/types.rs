@@ -152,6 +152,9 @@ impl Definer<'_> {
                 .collect::<Vec<_>>()
             {
                 self.check_nothing_pending(table.id, "ALTER TYPE")?;
+                if table.primary_key().is_some() && layout::locator(&table).contains(&position) {
+                    self.runner.connection.context().locks.note_new_row_names(self.catalog.locked_as(&table));
+                }
                 let (name, column) = (layout::table(&table), layout::column(&table, position));
                 if table.columns[position].ty.is_array() {
                     let cell = Typed::new(column.clone(), Type::Array(&Type::Text));

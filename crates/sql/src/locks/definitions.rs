@@ -24,14 +24,16 @@ impl Notes {
             return;
         }
         for (at, old) in before.tables.iter().enumerate() {
-            match after.tables.get(at).into_iter().chain(&after.tables).find(|new| new.id == old.id) {
+            let new = after.tables.get(at).into_iter().chain(&after.tables).find(|new| new.id == old.id);
+            let renames_rows = |new: &Table| {
+                before.locked_as(old) != after.locked_as(new) || differ(&key_of(old), &key_of(new))
+            };
+            if new.is_some_and(renames_rows) {
+                self.note_new_row_names(before.locked_as(old));
+            }
+            match new {
                 Some(new) if !differ(old, new) => {}
                 Some(new) if only_attaches(old, new) => self.redefine(old.id, Mode::RowExclusive),
-                // A lock names its row by the key, and would be lost with that.
-                Some(new) if differ(&key_of(old), &key_of(new)) => {
-                    self.want(Wanted::on_table(before.locked_as(old), Mode::Exclusive, IfLocked::Wait));
-                    self.note_replacement(old.id);
-                }
                 _ => self.note_replacement(old.id),
             }
         }
@@ -40,6 +42,11 @@ impl Notes {
                 self.note_replacement(old.id);
             }
         }
+    }
+
+    /// A lock names its row by the table and the key or rowid, and would be lost if those changed.
+    pub fn note_new_row_names(&mut self, locked_as: Id) {
+        self.want(Wanted::on_table(locked_as, Mode::Exclusive, IfLocked::Wait));
     }
 
     /// For what takes ACCESS EXCLUSIVE in PostgreSQL.

@@ -12,6 +12,7 @@ use self::searches::Search;
 use super::{
     Footprint, Guarded, IfLocked, Listing, Locking, Mode, RowName, Target, Wanted,
     footprint::include,
+    prelude::{Lacking, Prelude},
     replay::{NO_QUERY, Names, Replay},
     trace::Doings,
 };
@@ -35,6 +36,7 @@ pub(crate) struct Notes {
     pub advisory: Vec<crate::advisory::Lock>,
     /// How many [calls](crate::advisory::Calls) the run has left to its session.
     pub calls: usize,
+    lacking: Option<Lacking>,
     own: OfStatement,
 }
 
@@ -277,6 +279,22 @@ impl Notes {
             }
         };
         self.own.wanted.extend(is_listed.then_some(wanted));
+        if is_listed && let Some(mut lacking) = self.lacking.take() {
+            lacking.want(wanted, self.is_taken(&wanted));
+            self.lacking = Some(lacking);
+        }
+    }
+
+    /// A sequence lacks a grant. Returns whether that may be reserved without waiting for another lock than the first one's.
+    pub fn note_lack(&mut self) -> bool {
+        let OfStatement { wanted, undone, .. } = &self.own;
+        self.lacking.get_or_insert_with(|| Lacking::new(wanted.clone(), undone.is_some())).admits_value()
+    }
+
+    /// For a run that stops for a shortage, after these answers.
+    pub fn prelude(&mut self, earlier: &[Answer]) -> Prelude {
+        let OfStatement { wanted, undone, .. } = mem::take(&mut self.own);
+        self.lacking.take().unwrap_or_else(|| Lacking::new(wanted, undone.is_some())).after(earlier)
     }
 
     pub fn heeds_changes(&self) -> bool {

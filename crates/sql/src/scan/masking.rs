@@ -9,11 +9,16 @@ pub fn without_values(text: &str) -> String {
         let goes_on = lexer.next_statement(&mut tokens).unwrap_or(false);
         let (mut masked, mut end) = (String::new(), usize::MAX);
         let values_from = start_of_setting(&tokens, text).unwrap_or(usize::MAX);
+        let in_clauses = values_in_set_clauses(&tokens, text);
         for (index, token) in tokens.iter().enumerate() {
             masked += if token.start > std::mem::replace(&mut end, token.end) { " " } else { "" };
             masked += match token.kind {
                 Kind::Number | Kind::String | Kind::EscapedString | Kind::DollarString => "?",
-                Kind::Word(_) | Kind::QuotedName if index >= values_from => "?",
+                Kind::Word(_) | Kind::QuotedName
+                    if index >= values_from || in_clauses.binary_search(&index).is_ok() =>
+                {
+                    "?"
+                }
                 _ => token.text(text),
             };
         }
@@ -36,6 +41,28 @@ fn start_of_setting(tokens: &[Token], text: &str) -> Option<usize> {
     Some(find(set, &["=", "to"])? + 1)
 }
 
+/// Where they are, in order, if the statement defines a function or the like.
+fn values_in_set_clauses(tokens: &[Token], text: &str) -> Vec<usize> {
+    let is = |at: usize, words: &[&str]| {
+        tokens
+            .get(at)
+            .is_some_and(|token| words.iter().any(|word| token.text(text).eq_ignore_ascii_case(word)))
+    };
+    let kind = if is(1, &["or"]) { 3 } else { 1 };
+    let is_routine = is(0, &["create", "alter"]) && is(kind, &["function", "procedure", "routine"]);
+    let (mut values, mut is_in_name) = (Vec::new(), false);
+    for at in (1..tokens.len()).filter(|_| is_routine) {
+        if is(at, &["set"]) {
+            is_in_name = true;
+        } else if is(at, &["=", "to"]) && std::mem::take(&mut is_in_name)
+            || is(at, &[","]) && values.last() == Some(&(at - 1))
+        {
+            values.push(at + 1);
+        }
+    }
+    values
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -46,6 +73,15 @@ mod tests {
         assert_eq!(
             without_values(text),
             "SET app.key = ?; alter role r set local.k TO ?, ?; ALTER TABLE t SET SCHEMA s"
+        );
+    }
+
+    #[test]
+    fn a_functions_settings_are_hidden_too() {
+        let text = r#"CREATE OR REPLACE FUNCTION f() SET a.k TO "Word" SET b = x, y LANGUAGE sql; ALTER ROUTINE f SET a.k = word"#;
+        assert_eq!(
+            without_values(text),
+            "CREATE OR REPLACE FUNCTION f() SET a.k TO ? SET b = ?, ? LANGUAGE sql; ALTER ROUTINE f SET a.k = ?"
         );
     }
 

@@ -244,6 +244,13 @@ impl Lack {
             .is_some_and(|shortage| shortage.life == counter.life && shortage.calls.len() > 1)
     }
 
+    /// Before a call is [noted](Self::note). No reservation reaches past a lock that has to be waited for.
+    pub(super) fn heed_locks(&mut self, counter: &Counter, locks: &mut crate::locks::Notes) {
+        if !self.is_complete && self.shortage.as_ref().is_none_or(|it| it.sequence == counter.sequence) {
+            self.is_complete = !locks.note_lack();
+        }
+    }
+
     /// Notes a call that had no grant. Returns where grants had left the counter, for made-up values to follow.
     pub(super) fn note(&mut self, counter: &Counter, want: Want) -> Option<Position> {
         let granted = self.granted.remove(&counter.life);

@@ -351,6 +351,7 @@ fn draw(context: &mut Context, id: Id) -> Result<i64> {
             }
             return Ok(value);
         }
+        counters.lack.heed_locks(&counter, &mut context.locks);
         // The values that are made up from here on must not collide with those that were granted.
         if let Some((last, called)) = counters.lack.note(&counter, Want::Values) {
             counters.get(sequence.id).set(last, called, era);
@@ -378,6 +379,7 @@ pub fn setval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
             counters.lack.note_granted(&counter, (last, called));
             return Ok(last.into());
         }
+        counters.lack.heed_locks(&counter, &mut context.locks);
         counters.lack.note(&counter, Want::Setting((last, called)));
     }
     counters.get(id).set(last, called, era);

@@ -10,7 +10,7 @@ fn without_a_grant(engine: &Engine, image: &Image, text: &str) -> (Vec<Statement
     let mut step = statements(text, 2000).unwrap();
     step[0].draw_only_grants(1);
     match attempt(engine, image, &step, &options(false)) {
-        Err(Stop::Short(0, shortage)) => (step, shortage),
+        Err(Stop::Short(0, shortage, _)) => (step, shortage),
         _ => panic!("it needed no grant"),
     }
 }
@@ -48,7 +48,7 @@ fn a_grant_is_void_once_its_sequence_has_restarted() {
 
     let truncate = "TRUNCATE invoices RESTART IDENTITY CASCADE";
     let restarted = run(&engine, &reserved.result.unwrap(), truncate).result.unwrap();
-    assert!(matches!(attempt(&engine, &restarted, &insert, &options(false)), Err(Stop::Short(0, _))));
+    assert!(matches!(attempt(&engine, &restarted, &insert, &options(false)), Err(Stop::Short(0, ..))));
     assert_eq!(shortage.grant(&mut insert, &reserve(&engine, &restarted, &shortage).answers[0]), None);
 }
 
@@ -90,7 +90,7 @@ fn a_batch_needs_a_few_reservations_however_long_it_is() {
     let (mut tip, mut reservations) = (pinned.clone(), 0);
     let granted = loop {
         match attempt(&engine, &pinned, &batch, &options(false)) {
-            Err(Stop::Short(at, shortage)) => {
+            Err(Stop::Short(at, shortage, _)) => {
                 let reserved = reserve(&engine, &tip, &shortage);
                 shortage.grant(&mut batch[at..], &reserved.answers[0]).unwrap();
                 (tip, reservations) = (reserved.result.unwrap(), reservations + 1);

@@ -27,7 +27,7 @@ pub struct Steps {
     /// The first step that has taken a lock which stops writers, and has not been undone.
     first_locker: Option<usize>,
     has_locked: bool,
-    /// The next step has met a conflict, and may have taken its locks before that.
+    /// The next step has met a conflict or stopped for a sequence, and may have taken its locks before that.
     pub is_refused: bool,
 }
 
@@ -65,6 +65,11 @@ impl Steps {
 
     pub fn may_hold_locks(&self) -> bool {
         self.has_locked || self.may_write()
+    }
+
+    /// The next step has stopped for a sequence, and its owner keeps the locks that it had come to.
+    pub fn note_shortage(&mut self) {
+        (self.has_locked, self.is_refused) = (true, true);
     }
 
     /// Whether the owner's latest image has been given up.
@@ -114,7 +119,7 @@ impl Steps {
         }
         // Statements that ran together are under the same savepoints, so an error undoes them all.
         if results.error.is_none() {
-            self.from = self.all.len();
+            (self.from, self.is_refused) = (self.all.len(), self.is_refused && results.answers.is_empty());
         }
     }
 

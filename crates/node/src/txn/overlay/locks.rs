@@ -1,6 +1,6 @@
 //! Taking the locks that a step has turned out to want, and finding whether its snapshot is still good for them.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::SeqCst};
 
 use host::Set;
 use pages::Image;
@@ -14,7 +14,6 @@ use values::SqlState;
 use super::Overlays;
 use crate::{
     rpc::{
-        message::Footing,
         place::{Wait, Waiter},
         plan::{Goal, Part},
         refusal::{Cause, Refusal},
@@ -43,12 +42,12 @@ pub(super) enum Taken {
     Missed,
 }
 
-/// Gives up a step's locks and its place in any queue, unless it gets to its end.
-struct Attempt<'a>(Option<&'a Holder>, usize);
+/// Gives up a step's locks and its place in any queue, unless it gets to its end. Those in the set are spared.
+struct Attempt<'a>(Option<&'a Holder>, usize, Set<Target>);
 
 impl Drop for Attempt<'_> {
     fn drop(&mut self) {
-        self.0.inspect(|holder| holder.release(self.1..usize::MAX, |_| false));
+        self.0.inspect(|holder| holder.release(self.1..usize::MAX, |target| self.2.contains(&target)));
     }
 }
 
@@ -61,7 +60,7 @@ impl Overlays {
         pin: &mut Pin,
         ran: &Ran,
         may_wait: bool,
-        footing: Footing,
+        checks_all: bool,
     ) -> Result<Taken, Refusal> {
         let (by, step, answers) =
             (claimant(part, Goal::Pin), part.course.steps, &Vec::from_iter(ran.effects()));
@@ -89,15 +88,23 @@ impl Overlays {
         covered.map_err(|refusal| Refusal::Failed(Box::new(refusal.into())))?;
 
         let (mut attempt, mut relied_on, mut has_waited) =
-            (Attempt(Some(holder), step), Set::default(), false);
+            (Attempt(Some(holder), step, Set::default()), Set::default(), false);
         // An earlier try may have found this snapshot too old for these, and then stopped on a newer one for want of something else.
-        let unchecked = if footing == Footing::Overlay { holder.asked_since(step) } else { Set::default() };
+        let unchecked = if checks_all { holder.asked_since(step) } else { Set::default() };
         let mut takes_turns_in = Set::default();
-        for (index, wanted) in all {
+        let first_tentative = all.len().saturating_sub(ran.short.as_ref().map_or(0, |it| it.tentative));
+        for (at, (index, wanted)) in all.into_iter().enumerate() {
             match holder.ask(by, &wanted, step) {
                 Asked::HeldAlready if !unchecked.contains(&wanted.target) => continue,
                 Asked::HeldAlready | Asked::Granted => {}
-                Asked::Queued(_) if !may_wait || wanted.if_locked == IfLocked::Skip => {
+                Asked::Queued(_)
+                    if !may_wait || wanted.if_locked == IfLocked::Skip || at >= first_tentative =>
+                {
+                    // It may have drawn values under those that it had.
+                    if holder.is_interrupted.load(SeqCst) {
+                        attempt.2 = holder.asked_since(step);
+                        attempt.2.remove(&wanted.target);
+                    }
                     return Ok(Taken::Missed);
                 }
                 Asked::Queued(granted) => {
@@ -180,7 +187,7 @@ impl Overlays {
         };
         let on = async |image| {
             let mut effort = Effort::default();
-            effort.compares_rows = true;
+            (effort.compares_rows, effort.locks_first) = (true, true);
             let ran = self.runner.run_in_place(shard, image, &alone, Goal::Pin, &mut effort).await.ok()?;
             let effects = Vec::from_iter(ran.effects().map(|answer| (answer.digest(), answer.locks.clone())));
             Some((effects, ran.unanswered.and(ran.results.error)))
