@@ -242,12 +242,14 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A replay skipped rows that nobody had locked](bug-a-replay-skipped-free-rows.md) | fixed |
 | committing | [A sealed term stopped large payments for good](bug-a-sealed-term-stops-payments.md) | fixed |
 | committing | [A sealer acted on the only copy of a decision](bug-a-sealer-acted-on-one-copy.md) | fixed |
+| committing | [A sequence was drawn from or set before the lock was held](bug-a-sequence-was-used-before-the-lock.md) | fixed |
 | committing | [A stall of 0.7 s refused payments that were sent whole](bug-a-short-stall-refused-payments.md) | fixed |
 | committing | [When a paused node came back, its busiest database's backlog stalled bystanders for over a second](bug-a-stand-in-coordinated-a-busy-database.md) | fixed |
 | committing | [A whole payment across databases starved behind lockers](bug-a-whole-payment-starves-behind-lockers.md) | fixed |
 | committing | [An upgrade failed the open transactions of workers](bug-an-upgrade-failed-open-workers.md) | fixed |
 | committing | [An answer matched no group, and its node panicked](bug-answer-matched-no-group.md) | fixed |
 | committing | [clock_timestamp() conflicted with itself](bug-clock-timestamp-conflicted-with-itself.md) | fixed |
+| committing | [Some definitions freed locked rows](bug-definitions-freed-locked-rows.md) | fixed |
 | committing | [First locks jammed the busiest databases](bug-first-locks-jammed-the-busiest-databases.md) | fixed |
 | committing | [The fixes for refused workers let a replay miss free rows](bug-looser-replays-missed-free-rows.md) | fixed |
 | committing | [Losing the only copy of a decision undid a payment, or halved it](bug-one-copy-of-a-decision-was-not-enough.md) | fixed |
@@ -563,6 +565,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [The feed sent rows that row security had always hidden](bug-the-feed-sent-rows-that-were-never-visible.md) | fixed |
 | security | [The platform's prepared statements were counted nowhere](bug-the-platforms-prepared-statements-were-unbounded.md) | fixed |
 | security | [The session judged some definitions, and logged only those](bug-the-session-judged-some-definitions.md) | fixed |
+| security | [The slow log showed the value of a function's setting](bug-the-slow-log-showed-a-functions-setting.md) | fixed |
 | security | [Two roles could take every seat, the platform's too](bug-two-roles-took-every-seat.md) | fixed |
 | operations | [A backlog was too large to follow](bug-a-backlog-was-too-large-to-follow.md) | fixed |
 | operations | [A repeated backup passed, though its target had lost objects](bug-a-backup-trusted-its-target.md) | fixed |
