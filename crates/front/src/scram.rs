@@ -11,9 +11,6 @@ use crate::{
 };
 
 const SALT_BYTES: usize = 16;
-/// A verifier is sent to whoever names its role, and its client must do that many iterations.
-const SALTS_ALLOWED: std::ops::RangeInclusive<usize> = 8..=64;
-const ITERATIONS_ALLOWED: std::ops::RangeInclusive<usize> = SCRAM_ITERATIONS..=1_000_000;
 const MAX_PASSWORD_BYTES: usize = 1024;
 const PREFIX: &str = "SCRAM-SHA-256$";
 
@@ -67,13 +64,17 @@ impl Verifier {
             let salt = (u128::from(host.random()) << 64 | u128::from(host.random())).to_le_bytes();
             return Ok(Self::new(password, salt).to_text());
         }
-        match Self::parse(password) {
+        // Anyone who names a role is told both numbers, so others than a decoy's would show that it exists.
+        match Self::parse(password)
+            .filter(|it| (it.salt.len(), it.iterations) == (SALT_BYTES, SCRAM_ITERATIONS))
+        {
             Some(verifier) => Ok(verifier.to_text()),
             // PostgreSQL would take it, as a verifier or as a password.
             None => Err(SqlError::unsupported(
                 format_args!("a password that begins with {PREFIX} and is not a verifier that we take"),
                 format!(
-                    "A verifier needs a salt of {SALTS_ALLOWED:?} bytes and {ITERATIONS_ALLOWED:?} iterations."
+                    "A verifier needs a salt of {SALT_BYTES} bytes and {SCRAM_ITERATIONS} iterations, as psql makes it. \
+                     Or give the password as text."
                 ),
             )),
         }
@@ -85,8 +86,8 @@ impl Verifier {
             (hashing.split_once(':')?, keys.split_once(':')?);
         let key = |text| BASE64.decode(text).ok().filter(|key| key.len() == 32);
         Some(Self {
-            iterations: iterations.parse().ok().filter(|count| ITERATIONS_ALLOWED.contains(count))?,
-            salt: BASE64.decode(salt).ok().filter(|salt| SALTS_ALLOWED.contains(&salt.len()))?,
+            iterations: iterations.parse().ok()?,
+            salt: BASE64.decode(salt).ok()?,
             stored_key: key(stored_key)?,
             server_key: key(server_key)?,
         })
@@ -143,11 +144,13 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    #[should_panic(expected = "no decoy looks like it")]
-    async fn known_bug_a_supplied_verifier_shows_that_its_role_exists() {
+    async fn a_supplied_verifier_is_taken_only_if_it_looks_like_a_decoy() {
         let decoy = Verifier::decoy(&[0; 32], "nobody");
-        let supplied = Verifier { iterations: 10_000, ..decoy.clone() }.to_text();
-        let stored = Verifier::to_store(&Host::real(), &supplied).ok().and_then(|it| Verifier::parse(&it));
-        assert!(stored.is_none_or(|it| it.iterations == decoy.iterations), "no decoy looks like it");
+        assert!(Verifier::to_store(&Host::real(), &decoy.to_text()).is_ok());
+        for odd in [Verifier { iterations: 10_000, ..decoy.clone() }, Verifier { salt: vec![7; 32], ..decoy }]
+        {
+            assert!(Verifier::to_store(&Host::real(), &odd.to_text()).is_err(), "no decoy looks like it");
+            assert!(Verifier::parse(&odd.to_text()).is_some(), "one that is stored still lets its role in");
+        }
     }
 }
