@@ -73,11 +73,20 @@ pub async fn define_in_slices(
     }
     job.repeat(Slice::CatchUp).await?;
     job.on_snapshots(|snapshot| job.check(snapshot, &checked)).await?;
+    // Whether a lost last slice has committed shows when it is sent again. If that fails, the doubt stays.
+    let mut doubt = None;
     loop {
-        job.repeat(Slice::CatchUp).await?;
-        let finished = job.send([&[job.slice(Slice::Finish)], &statements[1..]].concat()).await?;
-        if headway(&finished) != Ok(Headway::Unfinished) {
-            return Ok(finished);
+        let finish = async {
+            if doubt.is_none() {
+                job.repeat(Slice::CatchUp).await?;
+            }
+            job.send([&[job.slice(Slice::Finish)], &statements[1..]].concat()).await
+        };
+        match finish.await {
+            Ok(finished) if headway(&finished) == Ok(Headway::Unfinished) => {}
+            Ok(finished) if finished.error.is_none() => return Ok(finished),
+            Err(lost @ Refusal::Unknown(..)) if doubt.is_none() => doubt = Some(lost),
+            failed => return doubt.map_or(failed, Err),
         }
     }
 }
@@ -115,7 +124,7 @@ impl<C: Committer> Job<'_, C> {
     }
 
     async fn send(&self, statements: Vec<Routed>) -> Result<Results, Refusal> {
-        let (is_first, is_seen) = match statements[0].statement.piece {
+        let (mut is_first, is_seen) = match statements[0].statement.piece {
             Piece::Slice(slice) => (matches!(slice, Slice::Begin { .. }), slice == Slice::Finish),
             _ => (true, true),
         };
@@ -123,7 +132,7 @@ impl<C: Committer> Job<'_, C> {
             self.cancel.get().cloned().map_or(Ok(()), Err)?;
             match self.client.commit(statements.clone(), self.cancel).await {
                 Err(Refusal::Retry(cause, _)) if !is_first && cause != Cause::Outlived => {}
-                Err(Refusal::Unknown(..)) if !is_seen => {}
+                Err(Refusal::Unknown(..)) if !is_seen => is_first = false,
                 sent => return sent,
             }
             self.client.host().timeout(PAUSE, self.cancel.wait()).await;

@@ -51,6 +51,16 @@ impl Definer<'_> {
         let kind = if *unique { IndexKind::Unique } else { IndexKind::Plain };
         let mut index = Index { nulls_are_equal: *nulls_are_equal, ..self.index_of(table, kind, indexed)? };
         self.check_nothing_pending(table.id, "CREATE INDEX")?;
+        // The last slice is sent again if its answer is lost.
+        let is_it = |other: &Index| {
+            let bare = Index { id: 0, name: String::new(), ..other.clone() };
+            name.as_ref() == Some(&other.name) && postcard::to_stdvec(&bare) == postcard::to_stdvec(&index)
+        };
+        if matches!(self.slice.and_then(crate::Statement::slice), Some((crate::Slice::Finish, _)))
+            && table.indexes.iter().any(is_it)
+        {
+            return Ok(());
+        }
         let name = name.clone().unwrap_or_else(|| {
             let columns = index_column_names(table, &index);
             let columns: Vec<_> = columns.iter().map(String::as_str).collect();
