@@ -1,13 +1,13 @@
 # An application's setting is NULL once it is undone
 
-Kind: bug. Area: sessions. Status: open.
+Kind: bug. Area: sessions. Status: fixed.
 
 An independent test of clients, run by a model, found `current_setting('app.x', true)` NULL after `RESET ALL` or a rollback, where PostgreSQL has it empty. Without the `true` it gave 42704.
 
 **Cause.** Undoing put an earlier copy of all the settings back, which lacked the name.
 
 **Fix.** A session lists the names that it has ever set, and a copy that is put back gets those that it lacks. A rewind cuts the list, since the session may have run ahead of an error to a `SET`.
-A transaction that changes a setting pays one comparison of lengths. The list stops at 2 KiB, or a pooled connection's old names would use up the 4 KiB that travel with a statement.
+A transaction that changes a setting pays one comparison of lengths.
 
 **Test.** `answers/cases/undone_settings.sql`.
 
@@ -16,6 +16,11 @@ A transaction that changes a setting pays one comparison of lengths. The list st
 The session never heard of a name that stored code set, and that an error, a handler or the end of a `SET` clause undid within the statement. The engine now lists the names that are new to its session, and sends each as a notice
 that no client is shown. Notices already go with errors and commits, so no format changes. If the session has read on, the statement asks it to wait, as a `SET` in stored code does. That costs one more run for each session.
 
-## What is left
+## Many names
 
-Names beyond the 2 KiB: `known_bug_an_undone_setting_is_null_after_many_names`. They could stay in the session, which a statement would then have to ask about each name that it does not find.
+The list stopped at 2 KiB, about 30 names, so that a pooled connection's old names would not use up the 4 KiB that travel with a statement. Now empty settings count neither there nor among a session's 256.
+The list has 48 KiB, and a further name gets 54000. Such a session's statements carry all those names.
+
+We did not leave them in the session, for a statement to ask about, because another database's code may not ask. It would have been refused for any name that was never set.
+
+**Test.** `an_undone_setting_is_empty_however_many_there_are`.

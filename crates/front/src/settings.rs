@@ -17,6 +17,8 @@ use crate::{
 };
 
 const MAX_SETTINGS: usize = 256;
+/// Of all the names that an application has set in one session, which is about a thousand. They travel with each statement.
+const MAX_NAME_BYTES: usize = 48 << 10;
 const MAX_VALUE_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy)]
@@ -171,6 +173,10 @@ fn known(name: &str) -> Option<&'static (&'static str, &'static str, Kind)> {
     KNOWN.iter().find(|(known, ..)| known.eq_ignore_ascii_case(name))
 }
 
+fn is_applications(name: &str) -> bool {
+    name.contains('.') && !name.starts_with("bucketbound.")
+}
+
 fn is_tuning(name: &str) -> bool {
     TUNING.iter().any(|family| name.starts_with(family)) && sql::is_setting(name)
 }
@@ -195,7 +201,11 @@ impl Changed {
     }
 
     fn insert(&mut self, name: &str, value: String) {
-        self.by_name.insert(name.into(), value);
+        self.extend([(name.into(), value)]);
+    }
+
+    fn extend(&mut self, values: impl IntoIterator<Item = (String, String)>) {
+        self.by_name.extend(values);
         let strings = self.by_name.iter().flat_map(|(name, value)| [name, value]);
         self.weight = self.weight.tally().weigh(size_of_strings(strings));
     }
@@ -385,12 +395,16 @@ impl Settings {
             }
             Some((_, _, Kind::Special)) => self.set_special(name, &value)?,
         };
-        if self.values.by_name.len() >= MAX_SETTINGS && self.values.get(name).is_none() {
+        let is_held = |name: &str, value: &str| !value.is_empty() || !is_applications(name);
+        if self.values.by_name.len() >= MAX_SETTINGS
+            && self.values.by_name.iter().filter(|it| it.0 != name && is_held(it.0, it.1)).count()
+                >= MAX_SETTINGS
+        {
             fail!(LIMIT_EXCEEDED, "a session may hold at most {MAX_SETTINGS} settings");
         }
-        if name.contains('.') && !name.starts_with("bucketbound.") {
+        if is_applications(name) {
+            self.note_set(name)?;
             Arc::make_mut(self.for_statements.get_or_insert_default()).set_own(name, &value);
-            self.note_set(name);
         }
         if name == "application_name" {
             self.application_name = Some(value[..value.floor_char_boundary(values::MAX_NAME_BYTES)].into());
@@ -403,32 +417,27 @@ impl Settings {
         self.ever_set.as_deref().map_or(&[], Vec::as_slice)
     }
 
-    fn note_set(&mut self, name: &str) {
-        /// Half of what may travel with a statement, so that RESET ALL always makes room.
-        const MAX_BYTES: usize = 2 << 10;
-        let names = self.ever_set();
-        if !names.iter().any(|it| it == name)
-            && names
-                .iter()
-                .map(String::as_str)
-                .chain([name])
-                .map(|it| 2 * size_of::<String>() + it.len())
-                .sum::<usize>()
-                <= MAX_BYTES
-        {
+    fn note_set(&mut self, name: &str) -> Result<()> {
+        if !self.ever_set().iter().any(|it| it == name) {
+            if size_of_strings(self.ever_set().iter()) + name.len() > MAX_NAME_BYTES {
+                let message = "this session has used too many names for settings";
+                return Err(SqlError::new(SqlState::LIMIT_EXCEEDED, message)
+                    .with_hint("A name lasts as long as its session. Use fewer, or connect again."));
+            }
             Arc::make_mut(self.ever_set.get_or_insert_default()).push(name.into());
         }
+        Ok(())
     }
 
     /// For settings that take the place of `later` ones.
     pub fn keep_names_of(&mut self, later: &Settings) {
-        for name in later.ever_set() {
-            if self.values.get(name).is_none() {
-                // Only the number of settings can be at fault, and a rollback cannot fail.
-                self.set(name, &[String::new()]).ok();
-            }
-        }
         self.ever_set.clone_from(&later.ever_set);
+        let undone = later.ever_set().iter().filter(|name| self.values.get(name).is_none());
+        let undone = Vec::from_iter(undone.map(|name| (name.clone(), String::new())));
+        if !undone.is_empty() {
+            Arc::make_mut(self.for_statements.get_or_insert_default()).add_own(undone.iter().cloned());
+            Arc::make_mut(&mut self.values).extend(undone);
+        }
     }
 
     /// A value for [`AS_OF`], read in the session's time zone. An empty one stands for the present.
@@ -639,13 +648,12 @@ impl Scoped {
     }
 
     /// For a setting that stored code has set, in work that was undone.
-    pub fn keep_name(&mut self, name: &str) {
-        let keep = |settings: &mut Settings| {
-            settings.note_set(name);
+    pub fn keep_name(&mut self, name: &str) -> Result<()> {
+        self.change(false, |settings| {
+            settings.note_set(name)?;
             settings.keep_names_of(&settings.clone());
             Ok(())
-        };
-        self.change(false, keep).ok();
+        })
     }
 
     /// The others were set by statements that the session ran ahead to, and that an error has since skipped.

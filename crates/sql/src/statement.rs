@@ -220,11 +220,17 @@ impl Settings {
     }
 
     pub fn set_own(&mut self, name: &str, value: &str) {
+        self.own.iter_mut().for_each(|own| own.retain(|(other, _)| other != name));
+        self.add_own([(name.into(), value.into())]);
+    }
+
+    /// Empty ones do not count, so RESET ALL always makes room. The session bounds their names.
+    pub fn add_own(&mut self, new: impl IntoIterator<Item = (String, String)>) {
         const MAX_BYTES: usize = 4 << 10;
         self.own.take_if(|own| {
-            own.retain(|(other, _)| other != name);
-            own.push((name.into(), value.into()));
-            size_of_strings(own.iter().flat_map(|(name, value)| [name, value])) > MAX_BYTES
+            own.extend(new);
+            let filled = own.iter().filter(|(_, value)| !value.is_empty());
+            size_of_strings(filled.flat_map(|(name, value)| [name, value])) > MAX_BYTES
         });
     }
 }

@@ -441,7 +441,7 @@ impl<B: Backend> Session<'_, B> {
             Level::ALL.into_iter().find(|level| least.starts_with(level.name())).unwrap_or(Level::Info);
         for notice in notices {
             match Aside::in_notice(notice) {
-                Some(Aside::Undone(name)) => self.settings.keep_name(name),
+                Some(Aside::Undone(name)) => self.adopt_name(name),
                 Some(Aside::MayDefer) => self.block.may_have_deferred = true,
                 None if notice.level < least => {}
                 None => self.replies.error(crate::wire::Severity::Notice(notice.level), &notice.report),
