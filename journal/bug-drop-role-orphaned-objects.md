@@ -1,6 +1,6 @@
 # DROP ROLE orphans objects, privileges and policies
 
-Kind: bug. Area: security. Status: open.
+Kind: bug. Area: security. Status: fixed.
 
 A review of the regression scripts' differences found that `DROP ROLE` succeeded where PostgreSQL gives 2BP01.
 
@@ -21,7 +21,13 @@ The row commits first and by itself, so a migration does not become a transactio
 
 **Cost.** Such a definition makes a leased read of the roles for each role, and one commit there the first time. It gets 40001 while the roles cannot be read.
 
-## What is left
+## Copies, and earlier releases' databases
 
-Nothing is listed for a copy of a database: `known_bug_drop_role_misses_a_copy_of_a_database`. Each copy would have to write the roles, and a drop would then ask every merchant that came from one template.
-Nor is anything listed for an earlier release's definitions. And a role's first privilege can commit during its drop.
+A copy or a restore first asks its template which roles it names, and stores those mentions. That is one leased read, and a commit for each such role. A drop fails as soon as nine databases name the role, so it does not visit every copy of a template.
+
+Nothing was listed for an earlier release's definitions. The first `DROP ROLE` after the upgrade is finished surveys all databases, 128 at a time, and keeps its place in `pg_access.survey`.
+Until that has ended, a database that is out or damaged fails every `DROP ROLE`. A new cluster needs no survey. Asking every database at each drop of an older role would have made each offboarding load the fleet.
+
+A grant does not lock its role. If the role is dropped before the grant commits, that is for nobody, as the manual says of a database that is passed over.
+
+**Tests.** `sim/tests/roles.rs`, and `drop_role_finds_what_an_earlier_build_gave_the_role`.

@@ -75,6 +75,7 @@ impl AsyncWrite for Repeating {
 }
 
 /// Every statement changes one row. Only whole transactions are expected.
+#[derive(Clone)]
 struct Agreeable;
 
 impl Backend for Agreeable {

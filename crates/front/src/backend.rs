@@ -121,7 +121,7 @@ pub enum Ending {
 }
 
 /// One client connection's view of the cluster. Its futures must be awaited to their end.
-pub trait Backend: Send + 'static {
+pub trait Backend: Clone + Send + 'static {
     type Transaction: Transaction;
     /// The first try of a whole transaction, on its way. Dropping it abandons the transaction, which may yet commit.
     type Flight: Send;
@@ -254,6 +254,11 @@ pub trait Backend: Send + 'static {
 
     /// Whether every node understands a statement with [`sql::DatabaseDetails`].
     fn takes_database_details(&self) -> bool {
+        true
+    }
+
+    /// Whether every node notes which databases name each role.
+    fn notes_mentions(&self) -> bool {
         true
     }
 

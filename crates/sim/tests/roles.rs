@@ -1,4 +1,4 @@
-//! Roles, where they meet what only a node does. The `known_bug_` test is expected to fail.
+//! Roles, where they meet what only a node does.
 
 #[allow(dead_code)]
 mod one_node;
@@ -6,8 +6,7 @@ mod one_node;
 use one_node::{SECOND, ask, on_one_node};
 
 #[test]
-#[should_panic(expected = "the copy has lost its owner")]
-fn known_bug_drop_role_misses_a_copy_of_a_database() {
+fn drop_role_looks_into_a_copy_of_a_database() {
     on_one_node(60 * SECOND, async |cluster| {
         let is_kept = async || ask(cluster, "DROP ROLE staff").await.contains("2BP01");
         let give =
@@ -18,5 +17,21 @@ fn known_bug_drop_role_misses_a_copy_of_a_database() {
         assert!(is_kept().await);
         assert_eq!(ask(cluster, "DROP TABLE shop.owned").await, "");
         assert!(is_kept().await, "the copy has lost its owner");
+    });
+}
+
+#[test]
+fn drop_role_looks_into_a_restored_database() {
+    on_one_node(60 * SECOND, async |cluster| {
+        let give = "CREATE ROLE staff; CREATE TABLE shop.owned (a int); GRANT SELECT ON shop.owned TO staff";
+        assert_eq!(ask(cluster, give).await, "");
+        let moment = ask(cluster, "SELECT now()").await;
+        assert_eq!(ask(cluster, "DROP DATABASE shop").await, "");
+        let mut session = cluster.log_in(0).await.unwrap();
+        session.query(&format!("SET bucketbound.as_of = '{moment}'")).await.unwrap();
+        session.query("CREATE DATABASE restored TEMPLATE shop").await.unwrap();
+        assert!(ask(cluster, "DROP ROLE staff").await.contains("2BP01"));
+        assert_eq!(ask(cluster, "DROP DATABASE restored").await, "");
+        assert_eq!(ask(cluster, "DROP ROLE staff").await, "");
     });
 }

@@ -131,6 +131,19 @@ async fn check_answers(sample: &Sample, at: Option<&str>, answers: &[Answered]) 
     }
 }
 
+async fn finish_upgrade(sample: &Sample) -> Result<()> {
+    let finishes = async || Ok(command(&sample.cluster, &["upgrade", "--finish"]).await?.status.success());
+    eventually("the sample's own nodes are sealed", finishes).await?;
+    let all_write_it = async || {
+        let shown: serde_json::Value =
+            serde_json::from_str(&printed(&sample.cluster, &["upgrade", "--json"]).await?)?;
+        let writes = shown["nodes"].as_array().context("no nodes")?.iter().map(|node| &node["writes"]);
+        Ok(writes.filter(|&format| *format == shown["newest"]).count() == 2)
+    };
+    eventually("both nodes write the new format", all_write_it).await?;
+    Ok(())
+}
+
 async fn check_past(sample: &Sample) {
     for moment in &sample.record.past {
         check_answers(sample, Some(&moment.at), &moment.answers).await;
@@ -298,15 +311,7 @@ async fn a_function_of_format_12_never_guesses_at_its_path() -> Result<()> {
     assert_eq!(ask(&["SELECT proconfig FROM pg_proc WHERE proname = 'mark'"]).await, "{search_path=live}");
     assert_eq!(ask(&[&DEFINE.replace("= live", "= \"$user\", live")]).await, "ERROR 0A000");
 
-    let finishes = async || Ok(command(&sample.cluster, &["upgrade", "--finish"]).await?.status.success());
-    eventually("the sample's own nodes are sealed", finishes).await?;
-    let all_write_it = async || {
-        let shown: serde_json::Value =
-            serde_json::from_str(&printed(&sample.cluster, &["upgrade", "--json"]).await?)?;
-        let writes = shown["nodes"].as_array().context("no nodes")?.iter().map(|node| &node["writes"]);
-        Ok(writes.filter(|&format| *format == shown["newest"]).count() == 2)
-    };
-    eventually("both nodes write the new format", all_write_it).await?;
+    finish_upgrade(&sample).await?;
     let swap = ["ALTER SCHEMA live RENAME TO retired", CREATE, "UPDATE live.marks SET n = 2", CALL];
     assert_eq!(ask(&swap).await, "2");
     assert_eq!(ask(&[SHADOW, CALL]).await, "ERROR 0A000");

@@ -35,3 +35,20 @@ async fn no_role_keeps_what_an_earlier_build_gave_it_by_mistake() -> Result<()> 
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn drop_role_finds_what_an_earlier_build_gave_the_role() -> Result<()> {
+    let sample = Sample::unpack("rights", "live").await?;
+    sample.start().await?;
+    crate::finish_upgrade(&sample).await?;
+    for (database, query, answer) in [
+        ("postgres", "REVOKE ALL ON DATABASE shop FROM author", ""),
+        ("postgres", "DROP ROLE author", "ERROR 2BP01"),
+        ("postgres", "SELECT last_name FROM pg_access.survey", "NULL"),
+        ("shop", "DROP SCHEMA authors CASCADE", ""),
+        ("postgres", "DROP ROLE author", ""),
+    ] {
+        assert_eq!(sample.ask("postgres", database, &[query]).await, answer, "{query}");
+    }
+    Ok(())
+}

@@ -86,15 +86,7 @@ impl Access<'_> {
     ) -> Result<()> {
         let cache = self.hold.roles;
         let (generation, asked) = (Some(cache.generation()), cache.host.now());
-        let question = Routed {
-            database: database.clone(),
-            statement: Statement::new(
-                "SELECT pg_catalog.bucketbound_roles()".into(),
-                Default::default(),
-                Effect::Read,
-            ),
-            terms: Terms { reads: Reads::Leased, ..terms.clone() },
-        };
+        let question = question(database.clone(), terms.clone());
         let Some(answer) = grant::ask_first(backend, question, cancel).await? else { return Ok(()) };
         let digest = answer.digest();
         let old = cache.lenders.read().get(database).cloned();
@@ -109,14 +101,25 @@ impl Access<'_> {
     }
 }
 
-/// Of the roles that a database has listed, the lenders and the dropped ones.
-async fn standings(backend: &mut impl Backend, database: &str, listed: &sql::Answer) -> Result<Arc<[Actor]>> {
+/// Asks a database which roles it names.
+pub(super) fn question(database: Arc<str>, terms: Terms) -> Routed {
+    let statement =
+        Statement::new("SELECT pg_catalog.bucketbound_roles()".into(), Default::default(), Effect::Read);
+    Routed { database, statement, terms: Terms { reads: Reads::Leased, ..terms } }
+}
+
+/// Each role's key, whether it lends its rights, and its name.
+pub(super) fn notes_in(listed: &sql::Answer) -> Vec<(u64, bool, Arc<str>)> {
     let read_note = |note: String| {
         let mut parts = note.splitn(3, ' ');
         Some((parts.next()?.parse::<u64>().ok()?, parts.next()? == "true", Arc::<str>::from(parts.next()?)))
     };
-    let notes =
-        Vec::from_iter(store::rows(listed).flat_map(|[array]| store::names_in(&array)).filter_map(read_note));
+    store::rows(listed).flat_map(|[array]| store::names_in(&array)).filter_map(read_note).collect()
+}
+
+/// Of the roles that a database has listed, the lenders and the dropped ones.
+async fn standings(backend: &mut impl Backend, database: &str, listed: &sql::Answer) -> Result<Arc<[Actor]>> {
+    let notes = notes_in(listed);
     if notes.is_empty() {
         return Ok(Arc::default());
     }

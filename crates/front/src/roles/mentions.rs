@@ -1,18 +1,33 @@
 //! The databases that may name each role, which are those that DROP ROLE must ask.
 //!
 //! A mention is stored no later than the definition that it is for, and stays as long as its role. One too many costs only a read.
+//! A copy gets those of the roles that its template names. What earlier releases defined is found by one [survey] of all databases.
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use futures::{StreamExt, stream};
 use sql::Effect;
 use values::Result;
 
-use super::store;
-use crate::{Backend, Reads, Routed};
+use super::{ask_first, lenders, store};
+use crate::{Backend, Cancel, Reads, Routed, Terms, Transaction};
+
+/// A survey asks so many databases at once, and stores how far it has come after each step.
+const AT_ONCE: usize = 128;
+const STEP: usize = 1024;
 
 /// An earlier release may have made the other tables.
 const TABLE: &str = "CREATE TABLE IF NOT EXISTS mentions (role text REFERENCES roles ON DELETE CASCADE, database text, \
     PRIMARY KEY (role, database))";
+
+/// The last name that has been surveyed, or NULL once all have.
+const SURVEY: &str = "CREATE TABLE IF NOT EXISTS survey (id integer PRIMARY KEY, last_name text)";
+
+/// Goes before the roles' first generation, when no database can name one yet.
+pub fn sparing_the_survey() -> [Routed; 2] {
+    [SURVEY, "INSERT INTO survey SELECT 1, NULL FROM generation WHERE number = 0 ON CONFLICT DO NOTHING"]
+        .map(|template| store::statement(Effect::Write, template, &[]))
+}
 
 pub fn adding(role: &str, database: &str) -> [Routed; 2] {
     let add = "INSERT INTO mentions SELECT name, $2::text FROM roles WHERE name = $1 ON CONFLICT DO NOTHING";
@@ -38,4 +53,55 @@ pub async fn of(backend: &mut impl Backend, role: &str) -> Result<BTreeSet<Arc<s
         .flat_map(store::rows)
         .map(|[name]| name.into())
         .collect())
+}
+
+/// The roles that a database names, now or at a past moment.
+pub async fn named_in(
+    backend: &mut impl Backend,
+    database: &str,
+    as_of: Option<i64>,
+    cancel: &Cancel,
+) -> Result<Vec<Arc<str>>> {
+    let question = lenders::question(database.into(), Terms { as_of, ..Terms::default() });
+    let answer = ask_first(backend, question, cancel).await?;
+    Ok(answer
+        .iter()
+        .flat_map(lenders::notes_in)
+        .map(|(.., name)| name)
+        .filter(|name| **name != *super::ADMINISTRATOR)
+        .collect())
+}
+
+/// Does nothing once it has been finished. Every node must be storing mentions by now.
+pub async fn survey(backend: &mut impl Backend, cancel: &Cancel) -> Result<()> {
+    let mut progress = store::statement(Effect::Read, "SELECT last_name IS NULL, last_name FROM survey", &[]);
+    progress.terms.reads = Reads::Leased;
+    let [is_finished, last] =
+        store::ask(backend, vec![progress]).await?.iter().flat_map(store::rows).next().unwrap_or_default();
+    if is_finished == "t" {
+        return Ok(());
+    }
+    let mut names = backend.begin().databases(None, &sql::ALWAYS_THERE.into(), cancel).await?;
+    names.push(sql::ALWAYS_THERE.into());
+    names.retain(|name| *name > last && !name.starts_with("pg_"));
+    names.sort();
+    for step in names.chunks(STEP).map(<[_]>::to_vec).chain([Vec::new()]).collect::<Vec<_>>() {
+        let note = "INSERT INTO survey VALUES (1, nullif($1, '')) \
+            ON CONFLICT (id) DO UPDATE SET last_name = excluded.last_name WHERE survey.last_name IS NOT NULL";
+        let last = step.last().map_or("", String::as_str);
+        let mut writes = vec![
+            store::statement(Effect::Write, SURVEY, &[]),
+            store::statement(Effect::Write, note, &[last]),
+        ];
+        let asks = Vec::from_iter(step.into_iter().map(|name| {
+            let mut backend = backend.clone();
+            async move { named_in(&mut backend, &name, None, cancel).await.map(|roles| (name, roles)) }
+        }));
+        for found in stream::iter(asks).buffer_unordered(AT_ONCE).collect::<Vec<_>>().await {
+            let (database, roles) = found?;
+            writes.extend(roles.iter().flat_map(|role| adding(role, &database)));
+        }
+        store::ask(backend, writes).await?;
+    }
+    Ok(())
 }

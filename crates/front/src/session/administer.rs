@@ -85,7 +85,9 @@ impl<B: Backend> Session<'_, B> {
     fn begin_changing_roles(&mut self) -> Result<()> {
         self.block.changes_roles = true;
         // Where a role is connected, the tables are there.
-        let preparation = self.access.is_administrator().then(store::preparation).into_iter().flatten();
+        let sparing = self.backend.notes_mentions().then(crate::roles::mentions::sparing_the_survey);
+        let preparation = || store::preparation().chain(sparing.into_iter().flatten());
+        let preparation = self.access.is_administrator().then(preparation).into_iter().flatten();
         preparation
             .chain([store::next_generation()])
             .try_for_each(|statement| self.defer(statement, Reply::Silent))?;
@@ -128,6 +130,9 @@ impl<B: Backend> Session<'_, B> {
         {
             let hint = "That name stands for an empty database. Restore a dump of it under another.";
             return Err(SqlError::unsupported(format_args!("copying a database called {template}"), hint));
+        }
+        if let Some(template) = &query.copied_database {
+            self.mention_roles_of(template, database).await?;
         }
         if query.drops_database {
             Box::pin(self.drop_slots_of(database)).await?;

@@ -14,8 +14,10 @@ use values::{Result, SqlState};
 use super::{Session, pending::Reply};
 use crate::{
     Backend, Reads,
-    roles::{ask_first, mentions, store},
+    roles::{ROLES_DATABASE, ask_first, mentions, store},
 };
+
+const MOST_RECHECKED: usize = 8;
 
 impl<B: Backend> Session<'_, B> {
     /// Goes before DROP OWNED, in its transaction. As in PostgreSQL, that takes the grants on every database.
@@ -59,15 +61,35 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
+    /// Goes before a copy.
+    pub(super) async fn mention_roles_of(&mut self, template: &str, copy: &str) -> Result<()> {
+        let (limit, as_of) = (self.time_limit(), self.as_of());
+        let roles = {
+            let ask = pin!(mentions::named_in(&mut self.backend, template, as_of, &self.cancel));
+            self.watch.limit(limit, &self.cancel, ask).await?
+        };
+        for role in roles {
+            mentions::add(&mut self.backend, &role, copy).await?;
+        }
+        Ok(())
+    }
+
     /// Goes before DROP ROLE, and fails its transaction if a database still names the role.
     pub(super) async fn guard_dependents(&mut self, name: &str) -> Result<()> {
         let is_changed = self.block.changes.iter().any(|it| it.role.as_deref() == Some(name));
         let mut roles = self.read_roles(&[name.into()], is_changed).await?;
         let Some(role) = roles.remove(name).filter(|role| !role.identity.is_empty()) else { return Ok(()) };
+        if self.backend.notes_mentions() && self.backend.exists(ROLES_DATABASE).await? {
+            let limit = self.time_limit();
+            let survey = pin!(mentions::survey(&mut self.backend, &self.cancel));
+            let hint = "The first DROP ROLE after an upgrade reads every database. Send it again, and it goes on from there.";
+            self.watch.limit(limit, &self.cancel, survey).await.map_err(|error| error.with_hint(hint))?;
+        }
         let (defined, dropped) = (self.databases_after("define"), self.databases_after("drop database"));
         let mut databases = &defined | &mentions::of(&mut self.backend, name).await?;
         databases
             .extend(role.granted().map(Arc::from).chain([self.own.clone(), self.current_database().clone()]));
+        let mut naming = 0;
         for database in databases.difference(&dropped).filter(|database| role.may_be_kept_by(database)) {
             let check = store::still_unnamed(&role, database);
             // Most have nothing to say, and so stay out of the transaction.
@@ -77,7 +99,13 @@ impl<B: Backend> Session<'_, B> {
                 let ask = pin!(ask_first(&mut self.backend, probe, &self.cancel));
                 match self.watch.limit(limit, &self.cancel, ask).await {
                     Ok(_) => continue,
-                    Err(error) if error.state == SqlState::CARDINALITY_VIOLATION => {}
+                    // Each copy of a template may name the role, and a transaction must not take them all in.
+                    Err(error) if error.state == SqlState::CARDINALITY_VIOLATION => {
+                        naming += 1;
+                        if naming > MOST_RECHECKED {
+                            return Err(store::explain(error, name, database));
+                        }
+                    }
                     Err(error) => return Err(error),
                 }
             }

@@ -615,6 +615,11 @@ impl Backend for Client {
         bucket::format::active() >= SINCE_FORMAT
     }
 
+    fn notes_mentions(&self) -> bool {
+        const SINCE_FORMAT: u8 = 13;
+        bucket::format::active() >= SINCE_FORMAT
+    }
+
     fn guards_past(&self) -> bool {
         const SINCE_FORMAT: u8 = 13;
         bucket::format::active() >= SINCE_FORMAT
