@@ -82,7 +82,8 @@ impl<B: Backend> Session<'_, B> {
             Control::Release(name) => self.release(name).map(|()| "RELEASE")?,
             Control::RollbackTo(name) => self.roll_back_to(name).await.map(|()| "ROLLBACK")?,
             Control::Set { name, values, local } if values.is_empty() => {
-                self.reset(name, *local).map(|()| "SET")?
+                self.reset(name, *local)?;
+                self.follow_wish().await.map(|()| "SET")?
             }
             Control::Set { name, values, local } => {
                 let as_of = self.as_of();
@@ -100,7 +101,10 @@ impl<B: Backend> Session<'_, B> {
             }
             Control::SetSnapshot(name) => self.import_snapshot(name).boxed().await.map(|()| "SET")?,
             Control::SetDefaultModes(modes) => self.set_default_modes(*modes).map(|()| "SET")?,
-            Control::Reset(Some(name)) => self.reset(name, false).map(|()| "RESET")?,
+            Control::Reset(Some(name)) => {
+                self.reset(name, false)?;
+                self.follow_wish().await.map(|()| "RESET")?
+            }
             Control::Reset(None) => self.reset_all().map(|()| "RESET")?,
             Control::Deallocate(Some(name)) => {
                 self.statements.get(name)?;

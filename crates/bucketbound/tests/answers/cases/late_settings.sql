@@ -81,3 +81,11 @@ CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO se
 CREATE CONSTRAINT TRIGGER note AFTER INSERT ON bills INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()
 BEGIN; INSERT INTO bills VALUES (1); SAVEPOINT inner_work; SET TRANSACTION READ ONLY; COMMIT
 TABLE seen
+
+## A deferred trigger runs as the role that a query without BEGIN ends with (connected to it)
+CREATE ROLE late_clerk; CREATE TABLE loans (cents int); CREATE TABLE checked (who text); GRANT ALL ON loans, checked TO late_clerk
+DO $$ BEGIN EXECUTE format('GRANT CONNECT ON DATABASE %I TO late_clerk', current_database()); END $$
+CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO checked VALUES (current_user); RETURN NULL; END'
+CREATE CONSTRAINT TRIGGER note AFTER INSERT ON loans INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()
+SET ROLE late_clerk; INSERT INTO loans VALUES (1); RESET ROLE
+TABLE checked
