@@ -149,13 +149,7 @@ pub fn check(connection: &Connection, demands: &Demands, writes: bool) -> Result
     if let Some(need) = demands.needs.iter().find(|need| !is_met(need)) {
         return Err(denied(&context.catalog, if need.takes_owner { NOT_OWNER } else { DENIED }, need.object));
     }
-    // In the past, a view or a function would pick a table's rows by what was true then, and so lend some that are now hidden.
-    let may_not_borrow = || {
-        let sender = context.running.as_ref().map_or_else(|| context.actor.clone(), |it| it.caller.actor());
-        !sender.bypasses_row_security() && !sender.owns_database()
-    };
-    let is_past = context.counters.is_past;
-    match demands.row_rules.iter().find(|rule| rule.policies.is_some() || is_past && may_not_borrow()) {
+    match demands.row_rules.iter().find(|rule| rule.policies.is_some() || context.may_not_borrow_past()) {
         Some(rule) if context.settings.as_ref().is_some_and(|it| it.wants_every_row) => fail!(
             INSUFFICIENT_PRIVILEGE,
             "query would be affected by row-level security policy for table \"{}\"",
@@ -277,6 +271,14 @@ impl Context {
         }
     }
 
+    /// In the past, a view or a function would pick a table's rows by what was true then, and so lend some that are now hidden.
+    fn may_not_borrow_past(&self) -> bool {
+        self.counters.is_past && {
+            let sender = self.running.as_ref().map_or_else(|| self.actor.clone(), |it| it.caller.actor());
+            !sender.bypasses_row_security() && !sender.owns_database()
+        }
+    }
+
     /// For SQL that was written for no role in particular, such as that of a check whose function reads a table.
     pub fn check_sees_whole(&self, object: Id, through: Option<Id>) -> Result<()> {
         let authority = self.authority().through(through);
@@ -286,6 +288,9 @@ impl Context {
             }
             None => self.check_may_enter(object),
             _ if !authority.held(object, Kind::Table).contains(Allowed::SELECT) => {
+                Err(denied(&self.catalog, DENIED, object))
+            }
+            Some(Relation::Table(table)) if table.has_row_security && self.may_not_borrow_past() => {
                 Err(denied(&self.catalog, DENIED, object))
             }
             Some(Relation::Table(table)) if authority.policies(table).is_some() => {

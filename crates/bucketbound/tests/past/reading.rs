@@ -236,3 +236,19 @@ async fn a_merchant_reads_its_own_past_and_nobody_elses() -> Result<()> {
     assert!(heir.describe("SELECT * FROM t").await.is_err());
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_domains_check_lends_no_hidden_row_of_the_past() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (cluster, mut administrator) = platform(dir.path(), 1, &[]).await?;
+    let set_up = "CREATE USER reader PASSWORD 'reader'; GRANT SELECT ON DATABASE m1 TO reader; SET search_path = m1;
+        CREATE TABLE vouchers AS SELECT 17 AS code; ALTER TABLE vouchers ENABLE ROW LEVEL SECURITY; CREATE VIEW codes AS TABLE vouchers;
+        CREATE FUNCTION known(c int) RETURNS bool LANGUAGE sql STABLE AS 'SELECT EXISTS (SELECT FROM codes WHERE code = c)';
+        CREATE DOMAIN voucher AS int CHECK (known(VALUE))";
+    insist(&mut administrator, set_up).await?;
+    let before = bookmark(&mut administrator).await;
+    insist(&mut administrator, "DROP VIEW codes CASCADE").await?;
+    let script = [(&*before, ""), ("DO $$ DECLARE guess voucher = 17; BEGIN END $$", "42501")];
+    expect(&mut log_in(&cluster, 0, "reader", "m1").await?, &script).await;
+    Ok(())
+}
