@@ -323,7 +323,12 @@ impl Changer<'_> {
                 self.watch(&child);
                 let event =
                     if action == Action::Cascade && new.is_none() { Event::Delete } else { Event::Update };
-                self.as_action(&child, |it| it.begin_events(&child, &[(event, assignment.stored.clone())]))?;
+                // The action is a statement only on the table that the key was declared for.
+                if self.schema.catalog.table(child.id).original_of(key.id).is_none() {
+                    self.as_action(&child, |it| {
+                        it.begin_events(&child, &[(event, assignment.stored.clone())])
+                    })?;
+                }
             }
             let mut found = Vec::new();
             runner.each(rows, Inputs::of(old), &child.types, |row| {

@@ -58,6 +58,10 @@ impl Changer<'_> {
         if let Step::Write(write) = step
             && !matches!(write.kind, WriteKind::Insert(..))
         {
+            if later.is_some() {
+                let catalog = &self.schema.catalog;
+                self.with_overlap(|overlap| overlap.check_target(write.table.id, catalog)).transpose()?;
+            }
             self.set_target(&write.table, true);
         }
         match step {

@@ -167,11 +167,26 @@ impl Overlap {
     pub fn check_calls(&self) -> Result<()> {
         if self.open.iter().any(|open| open.sure_calls.is_some_and(|sure| open.calls > sure)) {
             return Err(SqlError::unsupported(
-                "a function that writes, beside ALL or ANY or in a WITH query that is read only in part,",
-                "Put the LIMIT inside the WITH query, or call the function in a statement of its own.",
+                "a function that writes, beside ALL or ANY, or in a WITH query or a subquery that is read only in part,",
+                "Put the LIMIT or the condition inside that query, or call the function in a statement of its own.",
             ));
         }
         Ok(())
+    }
+
+    /// Comes before one of a statement's several parts looks for the rows to change, which it must find in the snapshot.
+    pub fn check_target(&mut self, table: Id, catalog: &Catalog) -> Result<()> {
+        let changed = &self.innermost().changed_by_calls;
+        let stored = catalog.tables.iter().find(|it| !changed.is_empty() && it.id == table);
+        match stored.is_some_and(|it| catalog.sharing_rows(it).any(|id| changed.contains(&id))) {
+            true => refuse(
+                "a function that changes \"{}\" while its caller is reading that",
+                table,
+                catalog,
+                APART,
+            ),
+            false => Ok(()),
+        }
     }
 
     /// The innermost statement looks for rows to update or delete.

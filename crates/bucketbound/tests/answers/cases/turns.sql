@@ -204,3 +204,25 @@ SELECT * FROM entries ORDER BY 1
 ROLLBACK
 WITH old AS (DELETE FROM entries RETURNING cents) INSERT INTO entries SELECT sum(cents) FROM old
 TABLE entries
+
+## A part of a statement changes no row that its other parts' code has written (connected to it)
+CREATE TABLE jobs (id int PRIMARY KEY, tries int); INSERT INTO jobs VALUES (0, 0); CREATE TABLE orders (id int)
+CREATE FUNCTION enqueue(id int) RETURNS int LANGUAGE plpgsql AS 'BEGIN INSERT INTO jobs VALUES (id, 0); RETURN id; END'
+CREATE FUNCTION on_order() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM enqueue(NEW.id); RETURN NEW; END'
+CREATE TRIGGER on_order BEFORE INSERT ON orders FOR EACH ROW EXECUTE FUNCTION on_order()
+? WITH cleared AS (DELETE FROM jobs) SELECT enqueue(1)
+? WITH tried AS (UPDATE jobs SET tries = 1) INSERT INTO orders VALUES (2)
+TABLE jobs
+? WITH placed AS (INSERT INTO orders VALUES (3) RETURNING id) DELETE FROM jobs WHERE id IN (TABLE placed)
+WITH added AS (INSERT INTO orders VALUES (4)) INSERT INTO orders VALUES (5)
+TABLE jobs
+
+## A foreign key's action is one statement on a partitioned table (connected to it)
+CREATE TABLE payers (id int PRIMARY KEY); INSERT INTO payers VALUES (1), (2); CREATE TABLE fired (what text)
+CREATE TABLE bills (payer int REFERENCES payers ON DELETE CASCADE) PARTITION BY LIST (payer)
+CREATE TABLE firsts PARTITION OF bills FOR VALUES IN (1); CREATE TABLE others PARTITION OF bills DEFAULT; INSERT INTO bills VALUES (1), (2)
+CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO fired VALUES (TG_TABLE_NAME || TG_LEVEL); RETURN NULL; END'
+CREATE TRIGGER note AFTER DELETE ON bills EXECUTE FUNCTION note(); CREATE TRIGGER note BEFORE DELETE ON others EXECUTE FUNCTION note()
+CREATE TRIGGER note AFTER DELETE ON firsts EXECUTE FUNCTION note(); CREATE TRIGGER each AFTER DELETE ON firsts FOR EACH ROW EXECUTE FUNCTION note()
+DELETE FROM payers WHERE id = 1
+TABLE fired
