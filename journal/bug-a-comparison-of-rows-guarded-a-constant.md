@@ -27,7 +27,8 @@ An attack on the fix compared 815 statements, with such columns under outer join
 
 Of the 1,653 statements that we ended with, no write goes ahead only here, and 50 fail only here. Nearly all have a guard that PostgreSQL decides although it names a column, such as `0 IN (0, id)`, `(0, id) = (1, 1)` or `coalesce(1, id) = 1`,
 or a `STRICT` function that is not `IMMUTABLE`, which PostgreSQL looks into only if all that it calls is strict too. To follow those, folding would have to compute with the values that it finds, and an outline holds no operators.
-`known_bug_a_guarded_constant_can_stop_a_write` shows one.
+Those four kinds are now answered in the test of a `CASE`. An `IN` and an equality of rows are outlined as the simpler tests that they stand for. An operation on what may turn out to be constants keeps its own SQL, with NULL for each column.
+A `STRICT` function is looked into if it has only strict operators and calls. Others are still refused, as is an `IN` of rows: `known_bug_a_guarded_constant_can_stop_a_write`.
 
 **Cost.** Eight of the 50 used to be answered. Their guard is one of those, and their failing constant is now seen: `100 / d` where `d` is a column of a `WITH`. The same goes for an `INSERT ... VALUES`.
 An `INSERT` whose values have a `CASE` or a `coalesce` now folds its constants in each run, as an `UPDATE` does. We did not measure that.

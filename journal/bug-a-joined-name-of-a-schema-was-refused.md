@@ -15,6 +15,6 @@ quietly found nothing. The exception is gone: asyncpg's lookup passes by the rul
 a schema's name in a later arm of a `UNION`, and a renamed one that the select list tests.
 
 **What is left.** A statement with a string is still refused if it reads the catalogs through a view or a function. The session that picks the database cannot see the view, and the owner that can cannot tell which of the view's columns a string
-is meant for. `known_bug_a_view_of_the_catalogs_cannot_be_searched_for_a_string` shows it.
+is meant for. A view is now spared if each of its columns is plainly a catalog's, and none a schema's name or an oid. `known_bug_a_function_of_the_catalogs_cannot_be_given_a_string` shows the rest.
 
 **Test.** `a_schemas_name_may_be_joined_or_handed_on_if_nothing_could_name_another`.

@@ -22,3 +22,5 @@ Three more forms needed to know of the outer query while the inner one is bound:
 an index put before a view's own condition. The outputs of a subquery in `FROM`, and of a member of a `WITH` that has one reader, are now marked, and those that nothing reads are taken out of the finished SQL (`bind/unread.rs`). A subquery
 of one indexed table also hands its condition up as a hidden output, for a computing condition to mention. `sql/tests/engine/unneeded.rs` shows all three, and "An output that nothing reads is not worked out"
 compares their kin with PostgreSQL.
+
+An aggregate in an arm of a `CASE` that constants rule out now gets those constants as its `FILTER`: `an_aggregate_in_a_dead_arm_is_not_worked_out`. One behind `coalesce`, `AND` or `OR` does not: `known_bug_a_value_that_no_row_needs_can_fail_a_query`.

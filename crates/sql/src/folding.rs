@@ -33,6 +33,8 @@ pub enum Form {
     Not,
     /// All are alive, and it is the last of them.
     Last,
+    /// An operation, and the value that it has if all its operands turn out to be constants.
+    Computed,
     /// The first is compared with the others in turn, as by IN and BETWEEN.
     Tests,
     And,
@@ -59,6 +61,7 @@ impl Fold {
                 Scalar::Direct(direct) => may_fail(direct),
                 Scalar::Query(sql, _) => sql.text.contains(names::PREFIX),
             },
+            Self::Of(Form::Computed, operands) => operands[0].may_fail(),
             Self::Of(_, operands) => {
                 account::spend(operands.len()).is_ok() && operands.iter().any(Self::may_fail)
             }
@@ -138,7 +141,12 @@ impl<'a> Folder<'a> {
             },
             Fold::Of(form, operands) => {
                 let earlier = self.subqueries.len();
-                let known = self.form(*form, operands, is_sure)?;
+                let known = match (form, &operands[..]) {
+                    (Form::Computed, [Fold::Of(form, operands), Fold::Constant(value)]) => {
+                        self.form(*form, operands, Some(value), is_sure)?
+                    }
+                    _ => self.form(*form, operands, None, is_sure)?,
+                };
                 match known {
                     Known::Value(_) => self.subqueries.truncate(earlier),
                     Known::Unsure => self.subqueries[earlier..].iter_mut().for_each(|it| it.1 = false),
@@ -149,7 +157,13 @@ impl<'a> Folder<'a> {
         }
     }
 
-    fn form(&mut self, form: Form, operands: &'a [Fold], mut is_sure: bool) -> Result<Known> {
+    fn form(
+        &mut self,
+        form: Form,
+        operands: &'a [Fold],
+        computed: Option<&Scalar>,
+        mut is_sure: bool,
+    ) -> Result<Known> {
         match form {
             Form::And | Form::Filter => return self.connective(operands, false, is_sure),
             Form::Or => return self.connective(operands, true, is_sure),
@@ -161,12 +175,23 @@ impl<'a> Folder<'a> {
             }
             Form::Deferred => return Ok(Known::Open),
             Form::Doubtful => is_sure = false,
-            Form::Call | Form::Strict | Form::Not | Form::Last | Form::Tests | Form::Output => {}
+            Form::Call
+            | Form::Strict
+            | Form::Not
+            | Form::Last
+            | Form::Tests
+            | Form::Output
+            | Form::Computed => {}
         }
         let mut all = Vec::new();
         for operand in operands {
             all.push(self.expression(operand, is_sure)?);
             is_sure &= form != Form::Tests || all[0] == Known::Open;
+        }
+        if all.iter().all(|it| matches!(it, Known::Value(_)))
+            && let Some(Ok(Some(value))) = computed.map(self.value_of)
+        {
+            return Ok(Known::Value(value));
         }
         Ok(match (form, &all[..]) {
             (Form::Doubtful, _) => Known::Unsure,

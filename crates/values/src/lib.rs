@@ -35,7 +35,7 @@ pub use codec::utf8;
 pub use env::Env;
 pub use error::{Details, Level, Notice, Phase, Result, SqlError, SqlState, abridged};
 pub use functions::{
-    EXTENSIONS, Extension, function, integer::Arithmetic, is_set_function, operator, overloads,
+    EXTENSIONS, Extension, function, integer::Arithmetic, is_set_function, is_strict, operator, overloads,
     partition_hash, quote_identifier, set_function,
 };
 pub use numeric::{Decimal, Numeric};

@@ -222,6 +222,11 @@ impl<Body: Copy> Table<Body> {
         })
     }
 
+    pub fn is_strict(&self, name: &str) -> bool {
+        let is_strict = |&at: &usize| self.overloads[at].strict && !self.overloads[at].variadic;
+        self.names.get(name).is_some_and(|all| all.iter().all(is_strict))
+    }
+
     pub fn contains(&self, name: &str) -> bool {
         self.names.contains_key(name)
     }

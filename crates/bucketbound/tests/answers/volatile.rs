@@ -51,6 +51,11 @@ async fn triggers_see_as_much_of_their_statement_as_in_postgres() -> Result<()> 
     compare(include_str!("generator/sights.txt"), 12, 6).await
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_subquery_has_effects_for_the_same_rows_as_in_postgres() -> Result<()> {
+    compare(include_str!("generator/inlets.txt"), 12, 10).await
+}
+
 /// One step in `steps_per_refusal` may be refused.
 async fn compare(grammar: &'static str, rounds: u64, steps_per_refusal: usize) -> Result<()> {
     let (servers, first) = (Servers::start().await?, setting("SEED", 0));

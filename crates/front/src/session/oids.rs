@@ -34,13 +34,29 @@ fn note<T: Clone + PartialEq>(latest: &mut Arc<VecDeque<T>>, item: T, most: usiz
     }
 }
 
+fn may_have(database: &str, oid: u32) -> bool {
+    oid.checked_sub(oids::origin(database)).is_some_and(|distance| distance <= TOO_CLOSE)
+}
+
 impl Origins {
     pub fn note_catalog(&mut self, database: &Arc<str>) {
         note(&mut self.databases, database.clone(), MAX_DATABASES);
+        // Its catalog may show a number that is also a type of another database's.
+        let is_shared = |(oid, giver): &&(u32, Arc<str>)| giver != database && may_have(database, *oid);
+        for oid in Vec::from_iter(self.types.iter().filter(is_shared).map(|it| it.0)) {
+            note(&mut self.types, (oid, database.clone()), MAX_TYPES);
+        }
     }
 
     fn show_type(&mut self, database: &Arc<str>, oid: u32) -> Option<u32> {
         let moved = oids::of_type(oid, database);
+        // A driver looks a type up as soon as it has been described.
+        let is_outdated = |(oid, giver): &(u32, Arc<str>)| {
+            Some(oid / oids::STRIDE) == moved.map(|it| it / oids::STRIDE) && giver != database
+        };
+        if moved.is_some() && self.types.iter().any(is_outdated) {
+            Arc::make_mut(&mut self.types).retain(|it| !is_outdated(it));
+        }
         if moved.is_some() || Oid::of(oid.into()) == Some(Oid::Extension(oid)) {
             note(&mut self.types, (moved.unwrap_or(oid), database.clone()), MAX_TYPES);
         }
@@ -82,7 +98,8 @@ impl Origins {
     pub fn of_moved<'a>(&'a self, oid: u32, at_hand: &'a Arc<str>) -> Option<&'a Arc<str>> {
         let mut givers = self.givers(oid);
         if let Some(giver) = givers.next() {
-            return givers.all(|other| other == giver).then_some(giver);
+            let on_path = Some(at_hand).filter(|it| ***it != *sql::ALWAYS_THERE && may_have(it, oid));
+            return givers.chain(on_path).all(|other| other == giver).then_some(giver);
         }
         let below = |name: &'a Arc<str>| Some((oid.checked_sub(oids::origin(name))?, name));
         let candidates = || {

@@ -476,12 +476,28 @@ async fn a_schemas_name_may_be_joined_or_handed_on_if_nothing_could_name_another
 }
 
 #[tokio::test]
-#[should_panic(expected = "the search of the view was refused")]
-async fn known_bug_a_view_of_the_catalogs_cannot_be_searched_for_a_string() {
+#[should_panic(expected = "the call was refused")]
+async fn known_bug_a_function_of_the_catalogs_cannot_be_given_a_string() {
     let (_server, pool) = platform().await;
-    let query = "SET search_path = mine; CREATE VIEW listed AS SELECT tablename AS n FROM pg_tables; \
-                 SELECT n FROM listed WHERE n = 't'";
-    assert_ne!(ask(&pool, query).await, REFUSED, "the search of the view was refused");
+    let query = "SET search_path = mine; \
+                 CREATE FUNCTION has(n name) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM pg_class WHERE relname = n'; \
+                 SELECT has('t')";
+    assert_ne!(ask(&pool, query).await, REFUSED, "the call was refused");
+}
+
+#[tokio::test]
+async fn a_view_of_the_catalogs_that_hides_the_schema_can_be_searched_for_a_string() {
+    let (_server, pool) = platform().await;
+    let set_up = "SET search_path = mine; CREATE VIEW listed AS SELECT tablename AS n FROM pg_tables; \
+                  CREATE VIEW spelt AS SELECT oid::regclass::text AS n FROM pg_class; \
+                  CREATE VIEW homes (n) AS SELECT schemaname FROM pg_tables; CREATE VIEW again AS TABLE homes";
+    let steps = [
+        (set_up, ""),
+        ("SELECT n FROM listed WHERE n = 't'", "t"),
+        ("SELECT n FROM spelt WHERE n = 'theirs.t'", REFUSED),
+        ("SELECT n FROM again WHERE n = 'theirs'", REFUSED),
+    ];
+    check(&pool, &steps).await;
 }
 
 #[tokio::test]
@@ -551,4 +567,23 @@ async fn a_view_of_the_catalogs_is_not_searched_for_another_merchant() {
         (&format!("SELECT called({oid})"), REFUSED),
     ];
     check(&pool, &steps).await;
+}
+
+#[tokio::test]
+async fn a_type_that_was_described_earlier_is_not_taken_for_another_merchants() {
+    let (_server, pool) = platform().await;
+    let mut origins = std::collections::BTreeMap::new();
+    let mut twin = |name: String| Some((origins.insert(sql::oids::origin(&name), name.clone())?, name));
+    let (one, other) = (0..).find_map(|number| twin(format!("m{number}"))).unwrap();
+    for name in [&one, &other] {
+        check(&pool, &[(&format!("CREATE DATABASE {name}; CREATE TYPE {name}.e AS ENUM ('{name}')"), "")])
+            .await;
+    }
+    let describe =
+        async || pool.prepare(&format!("SELECT NULL::{one}.e")).await.unwrap().columns()[0].type_().oid();
+    let label = format!("SELECT enumlabel FROM pg_enum WHERE enumtypid = {}", describe().await);
+    check(&pool, &[(&label, &one)]).await;
+    let learnt = ask(&pool, &format!("SELECT t.oid FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE nspname = '{other}' AND typname = 'e'")).await;
+    assert!(label.ends_with(&learnt), "{learnt}");
+    check(&pool, &[(&label, REFUSED), (&format!("SELECT '{one}'::{one}.e"), &one), (&label, &one)]).await;
 }

@@ -72,6 +72,28 @@ fn a_replay_that_goes_another_way_skips_no_free_row() {
 }
 
 #[test]
+fn a_function_in_sql_locks_though_its_value_is_not_used() {
+    on_three_nodes(async |cluster| {
+        let set_up =
+            "CREATE FUNCTION hold() RETURNS int LANGUAGE sql AS 'SELECT cents FROM balance FOR UPDATE'";
+        let (mut first, mut second) = two_after(cluster, set_up).await;
+        for call in [
+            "SELECT 1 FROM hold()",
+            "DO $$ BEGIN PERFORM 1 FROM hold(); END $$",
+            "SELECT count(*) FROM (SELECT hold()) s",
+        ] {
+            first.say("BEGIN").await;
+            first.say(call).await;
+            assert!(
+                second.say("SELECT cents FROM balance FOR UPDATE NOWAIT").await.contains("55P03"),
+                "{call}"
+            );
+            first.say("COMMIT").await;
+        }
+    });
+}
+
+#[test]
 fn one_statement_stores_nothing_that_rests_on_skipping_a_free_row() {
     on_three_nodes(async |cluster| {
         let (mut first, mut second) =

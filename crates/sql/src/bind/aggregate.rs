@@ -182,6 +182,14 @@ impl Binder<'_> {
         }
         // For a window, SQLite works the filter out as a value.
         filter = filter.map(|filter| if window.is_none() { filter.tested() } else { filter });
+        if !self.scope().alive_if.is_empty()
+            && arguments.iter().chain(&filter).any(|it| it.sql.contains(names::PREFIX))
+        {
+            let is_alive = self.scope().alive_if.join(" AND ");
+            let own = filter.unwrap_or_else(|| Typed::constant(true.into(), Type::Bool));
+            let sql = format!("(CASE WHEN {is_alive} THEN {} ELSE 0 END)", own.sql);
+            filter = Some(Typed { sql, direct: None, ..own });
+        }
         // SQLite gives an aggregate to an outer query unless its SQL reads a column of this one. What was written may
         // have read one only where we leave it out, as in the ORDER BY of a `count`.
         if window.is_none() && self.references() - all_references > self.scope().references - references {
@@ -371,6 +379,9 @@ impl Binder<'_> {
         for key in partition {
             window.partition.push(comparable_key(&self.resolved(key)?)?);
         }
+        let common = self.scope().common_partition.get_or_insert_with(|| window.partition.clone());
+        account::spend(common.len() * window.partition.len())?;
+        common.retain(|key| window.partition.contains(key));
         window.order.extend(order);
         if let Some(ast::WindowFrame { units, start_bound, end_bound }) = window_frame {
             if *units == WindowFrameUnits::Groups && window.order.is_empty() {

@@ -2,13 +2,17 @@
 
 use std::ops::Range;
 
-use sqlparser::ast::{self, BinaryOperator, Expr, SetExpr, UnaryOperator};
+use sqlparser::ast::{self, BinaryOperator, Expr, InTarget, SetExpr, UnaryOperator};
 use values::{Env, Result, Value, Volatility};
 
-use super::{Binder, Field, Typed, clauses::Call, query::Query, scope::Kind, unread::is_one_select};
+use super::{
+    Binder, Field, Typed, clauses::Call, postponed::outer_columns, query::Query, scope::Kind,
+    unread::is_one_select,
+};
 use crate::{
     folding::{self, Fold, Form},
     plan::{Direct, Scalar, Slot},
+    sqlite::names,
     syntax::unparenthesized,
 };
 
@@ -23,6 +27,8 @@ pub struct Constants {
     has_derived: bool,
     /// Whether such a column stands for its constant just now.
     pub unmasks: bool,
+    /// Whether a test of a CASE is being bound.
+    pub in_guard: bool,
 }
 
 /// What a column of a subquery in FROM was written as. That is alive only where the column is read.
@@ -70,6 +76,77 @@ impl Behind {
 
 pub fn is_plain_constant(value: &Typed) -> bool {
     value.volatility == Volatility::Immutable && value.direct.as_ref().is_some_and(is_constant)
+}
+
+/// One that cannot fail.
+pub fn is_sure_constant(value: &Typed) -> bool {
+    value.volatility == Volatility::Immutable && value.direct.is_some() && !value.sql.contains(names::PREFIX)
+}
+
+/// The simpler tests that PostgreSQL makes of an IN, or of an equality of rows. `is_fixed` says which members are constants.
+fn taken_apart(expr: &Expr, is_fixed: &[bool]) -> Option<Expr> {
+    let join = |left: Expr, op: &BinaryOperator, right: Expr| {
+        let [left, right] = [left, right].map(|it| Box::new(Expr::Nested(it.into())));
+        Expr::BinaryOp { left, op: op.clone(), right }
+    };
+    let (tests, connective) = match expr {
+        Expr::In { expr: left, target: InTarget::List(list), negated, global } if !is_row(left) => {
+            let [true, is_fixed @ ..] = is_fixed else { return None };
+            let members =
+                |wanted| list.iter().zip(is_fixed).filter(move |it| *it.1 == wanted).map(|it| it.0.clone());
+            let target = InTarget::List(members(true).collect());
+            let first = Expr::In { expr: left.clone(), target, negated: *negated, global: *global };
+            let op = if *negated { BinaryOperator::NotEq } else { BinaryOperator::Eq };
+            let others = members(false).map(|member| join((**left).clone(), &op, member));
+            (is_fixed.len() == list.len() && is_fixed.contains(&true)).then_some(())?;
+            (
+                Vec::from_iter([first].into_iter().chain(others)),
+                if *negated { BinaryOperator::And } else { BinaryOperator::Or },
+            )
+        }
+        Expr::BinaryOp { left, op: op @ (BinaryOperator::Eq | BinaryOperator::NotEq), right } => {
+            let [left, right] = [left, right].map(|row| match unparenthesized(row) {
+                Expr::Tuple(members) => Some(members.iter().collect()),
+                Expr::Function(function) if is_row(row) => {
+                    Call::of(function).and_then(|it| it.arguments()).ok()
+                }
+                _ => None,
+            });
+            let pairs = Vec::from_iter(left?.into_iter().zip(right?));
+            (2 * pairs.len() == is_fixed.len()).then_some(())?;
+            let tests =
+                pairs.into_iter().map(|(left, right): (&Expr, &Expr)| join(left.clone(), op, right.clone()));
+            (
+                tests.collect(),
+                if *op == BinaryOperator::Eq { BinaryOperator::And } else { BinaryOperator::Or },
+            )
+        }
+        _ => return None,
+    };
+    tests.into_iter().reduce(|left, right| join(left, &connective, right))
+}
+
+/// Whether folding may find its value.
+fn may_be_known(fold: &Fold) -> bool {
+    account::charge(1);
+    match fold {
+        Fold::Constant(_) | Fold::Of(Form::Computed, _) => true,
+        Fold::Of(Form::Coalesce | Form::Case | Form::Not, operands) => {
+            operands.first().is_some_and(may_be_known)
+        }
+        Fold::Of(Form::And | Form::Or, operands) => operands.iter().any(may_be_known),
+        Fold::Of(..) => false,
+    }
+}
+
+/// The value that it has if none of its columns matters.
+fn without_columns(value: &Typed) -> Typed {
+    let mut sql = value.sql.clone();
+    for place in outer_columns(&value.sql).into_iter().rev() {
+        account::charge(sql.len() / super::SQL_BYTES_PER_STEP);
+        sql.replace_range(place, "NULL");
+    }
+    Typed { sql, direct: None, ..value.clone() }
 }
 
 fn is_row(expr: &Expr) -> bool {
@@ -258,7 +335,19 @@ impl Constants {
             }
             _ => Form::Call,
         };
+        let is_computed = self.in_guard
+            && matches!(form, Form::Strict | Form::Call | Form::Tests)
+            && !matches!(expr, BinaryOp { left, .. } | Between { expr: left, .. } if is_row(left))
+            && !gathers_rows(expr)
+            && value.volatility == Volatility::Immutable
+            && !operands.is_empty()
+            && operands.iter().all(may_be_known)
+            && !["$r", "SELECT ", names::CELL].iter().any(|it| value.sql.contains(it));
         self.gather(earlier, form);
+        if is_computed {
+            self.found.push(constant(&without_columns(value)));
+            self.gather(earlier, Form::Computed);
+        }
     }
 
     /// Puts the tests of a CASE in place of its operand and of what that is compared with, which come after `earlier`.
@@ -349,7 +438,34 @@ impl Binder<'_> {
                 .then(|| self.unmasked(earlier, |binder| binder.expression_here(expr)))
                 .flatten();
         let names_column = names_column && unmasked.is_none();
+        if names_column && self.outline_parts(earlier, expr) {
+            return;
+        }
         self.constants.note_expression(earlier, expr, unmasked.as_ref().unwrap_or(value), names_column);
+    }
+
+    /// Outlines a test as the simpler ones that it stands for, if constants may decide one of those. Says whether it has.
+    #[inline(never)]
+    fn outline_parts(&mut self, earlier: usize, expr: &Expr) -> bool {
+        const MOST_OPERANDS: usize = 16;
+        let operands = &self.constants.found[earlier..];
+        if !self.constants.in_guard
+            || operands.len() > MOST_OPERANDS
+            || has_any(operands, &[Form::Subquery, Form::Case, Form::Deferred])
+        {
+            return false;
+        }
+        let is_fixed = Vec::from_iter(operands.iter().map(is_fold_constant));
+        let Some(parts) = is_fixed.contains(&false).then(|| taken_apart(expr, &is_fixed)).flatten() else {
+            return false;
+        };
+        // Nothing inside is taken apart again, or each level would double the work.
+        let own = self.constants.found.len();
+        self.constants.in_guard = false;
+        let is_bound = self.expression(&parts).is_ok();
+        self.constants.in_guard = true;
+        self.constants.found.drain(if is_bound { earlier..own } else { own..self.constants.found.len() });
+        is_bound
     }
 
     /// Outlines BETWEEN as its two comparisons, if one of them may decide it though the other is no constant.

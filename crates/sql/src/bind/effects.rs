@@ -81,7 +81,14 @@ impl Binder<'_> {
         Ok(())
     }
 
-    fn may_have_effects(&self, tree: &impl Walk) -> bool {
+    /// Whether the rows of a function in SQL must all be made, though only some may be read.
+    pub(super) fn must_run_to_its_end(&self, function: &catalog::objects::Function) -> bool {
+        let draws = |part: Met| matches!(part, Met::Expr(Expr::Function(call)) if syntax::qualified(&call.name).is_ok_and(|it| ["nextval", "setval"].contains(&&*it.1)));
+        function.volatility == 'v'
+            && syntax::query(&function.query).is_ok_and(|it| self.may_have_effects(&*it) || it.has(draws))
+    }
+
+    pub(super) fn may_have_effects(&self, tree: &impl Walk) -> bool {
         tree.has(|part| match part {
             Met::Expr(Expr::Function(ast::Function { name, .. }))
             | Met::Factor(

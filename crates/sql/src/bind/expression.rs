@@ -145,6 +145,9 @@ impl Binder<'_> {
         }
         self.locators = locators + usize::from(value.is_locator);
         value.volatility = volatility;
+        if let Some(types) = &mut self.types_by_address {
+            types.insert(std::ptr::from_ref(expr).addr(), value.ty);
+        }
         self.reach_first(reached, expr, &mut value);
         self.outline(expr, &value, [earlier_constants, references]);
         account::spend(value.sql.len() / SQL_BYTES_PER_STEP + self.scope().keys.len())?;
@@ -343,20 +346,20 @@ impl Binder<'_> {
         otherwise: Option<&Expr>,
     ) -> Result<Typed> {
         let tests = arms.iter().map(|arm| &arm.condition);
-        let (subject, tests) = match operand {
-            None => (
-                None,
-                tests
-                    .map(|test| self.condition(test, "CASE/WHEN").map(Typed::tested))
-                    .collect::<Result<_>>()?,
-            ),
-            Some(operand) => self.case_tests(operand, tests)?,
+        let in_guard = std::mem::replace(&mut self.constants.in_guard, true);
+        let bound = match operand {
+            None => {
+                let tests = tests.map(|test| self.condition(test, "CASE/WHEN").map(Typed::tested));
+                tests.collect::<Result<_>>().map(|tests| (None, tests))
+            }
+            Some(operand) => self.case_tests(operand, tests),
         };
-        // ELSE comes first, as it does when PostgreSQL looks for the common type.
-        let mut results = self.expressions(arms.iter().map(|arm| &arm.result))?;
-        let otherwise = otherwise.map(|otherwise| self.expression(otherwise)).transpose()?;
-        results.insert(0, otherwise.unwrap_or_else(|| Typed::constant(Value::Null, Type::Unknown)));
-        let results = self.unify("CASE", results)?;
+        self.constants.in_guard = in_guard;
+        let (subject, tests) = bound?;
+        let outer = self.scope().alive_if.len();
+        let results = self.case_results(subject.as_ref(), &tests, arms, otherwise);
+        self.scope().alive_if.truncate(outer);
+        let results = self.unify("CASE", results?)?;
         let arms = tests
             .iter()
             .zip(&results[1..])
@@ -368,6 +371,33 @@ impl Binder<'_> {
         let arms = tests.iter().zip(&results[1..]).flat_map(|(test, result)| [test, result]);
         let operands = subject.iter().chain(arms).chain([&results[0]]);
         Ok(Typed { nullable: true, ..results[0].moved_to(sql) }.built(construct, operands))
+    }
+
+    /// ELSE comes first, as it does when PostgreSQL looks for the common type.
+    fn case_results(
+        &mut self,
+        subject: Option<&Typed>,
+        tests: &[Typed],
+        arms: &[ast::CaseWhen],
+        otherwise: Option<&Expr>,
+    ) -> Result<Vec<Typed>> {
+        let mut results = vec![Typed::constant(Value::Null, Type::Unknown)];
+        for (arm, test) in arms.iter().zip(tests) {
+            let is_fixed = subject.into_iter().chain([test]).all(super::constants::is_sure_constant);
+            let fixed = is_fixed.then(|| match subject {
+                Some(subject) => format!("({} = {})", subject.collated(), test.collated()),
+                None => test.sql.clone(),
+            });
+            self.scope().alive_if.extend(fixed);
+            results.push(self.expression(&arm.result)?);
+            if let Some(test) = self.scope().alive_if.last_mut().filter(|_| is_fixed) {
+                *test = format!("({test} IS NOT 1)");
+            }
+        }
+        if let Some(otherwise) = otherwise {
+            results[0] = self.expression(otherwise)?;
+        }
+        Ok(results)
     }
 
     fn exists(&mut self, query: &ast::Query, negated: bool) -> Result<Typed> {

@@ -12,13 +12,15 @@ use super::{
     coerce::call_arguments,
     constants::Behind,
     expression::{boolean, connect},
+    holding,
+    inlets::is_one_column,
     join,
     joins::{self, Stands},
     locking::{hide_keys, show_keys},
     needs,
     query::{Query, seen_as},
     scope::{Clause, Kind, Namespace, Scope, only, set_sources, table_fields},
-    system::{counter, fields},
+    system::{counter, fields, may_tell_schema},
     volatile::{FENCE, most_volatile},
     with::{Rows, misplaced_recursion},
 };
@@ -115,8 +117,17 @@ impl Binder<'_> {
             let first_on_right = self.joins.entries.len();
             let (right_sql, right) = self.factor(relation, &lateral, joining)?;
             let on;
-            let first_condition = self.joins.conditions.len();
+            let (first_condition, first_never_null) =
+                (self.joins.conditions.len(), self.joins.never_null.len());
             (on, left) = self.join(left, kind, right, constraint)?;
+            self.joins.tree.push(holding::Join {
+                sides: [
+                    (first_entry..first_on_right, kind.keeps_left),
+                    (first_on_right..self.joins.entries.len(), kind.keeps_right),
+                ],
+                conditions: first_condition..self.joins.conditions.len(),
+                never_null: first_never_null..self.joins.never_null.len(),
+            });
             for (index, entry) in self.joins.entries.iter_mut().enumerate().skip(first_entry) {
                 entry.is_nullable |= if index < first_on_right { kind.keeps_right } else { kind.keeps_left };
             }
@@ -164,9 +175,6 @@ impl Binder<'_> {
             [(&mut left, kind.keeps_right), (&mut right, kind.keeps_left)].into_iter().filter(|it| it.1)
         {
             make_nullable(side)?;
-            if kind.keeps_left && kind.keeps_right {
-                side.relations.iter_mut().flat_map(|it| &mut it.fields).for_each(Field::close_inlets);
-            }
         }
 
         let (mut merged, mut conditions) = (Vec::<Field>::new(), Vec::new());
@@ -193,6 +201,8 @@ impl Binder<'_> {
             let mut pair = self.in_clause(Clause::Outputs, |binder| binder.unify("JOIN/USING", both))?;
             let equality = self.operator(field.value.clone(), "=", other.value.clone())?;
             self.note_condition(conditions.push_mut(equality));
+            let compared = [&field, &other].map(|it| it.value.sql.clone());
+            self.joins.never_null.extend(compared.into_iter().filter(|sql| is_one_column(sql)));
             let is_uncast = |own: &Typed| (own.ty, own.typmod) == (pair[0].ty, pair[0].typmod);
             // Equal values may be spelt differently. An inner join shows the one that needs no cast.
             let prefers_right = !is_uncast(&field.value) && is_uncast(&other.value);
@@ -485,7 +495,8 @@ impl Binder<'_> {
             let (query, scope) = (syntax::query(&view.query)?, Scope::empty(Clause::Plain("a view")));
             self.apart(scope, |binder| binder.subquery_source(&query, Namespace::default(), joining))?
         };
-        self.note_stored_query(&view.query, catalog_reads)?;
+        let may_tell_schema = self.catalog_reads > catalog_reads && source.fields.iter().any(may_tell_schema);
+        self.note_stored_query(&view.query, catalog_reads, may_tell_schema)?;
         self.used.truncate(used);
         (self.view_sources, self.through) = (outer, through);
         if view.is_set("security_barrier") && !self.is_outline {
@@ -593,7 +604,9 @@ impl Binder<'_> {
             true => Field::new(field.name, field.value.moved_to(format!("({source}.key + 1)"))),
             false => {
                 let value = field.value.moved_to(format!("{}({source}.value, {at})", names::CELL));
-                Field { source: field.source, ..Field::new(field.name, value) }
+                let mut cell = Field { source: field.source, ..Field::new(&field.name, value) };
+                cell.add_inlets_of(&field);
+                cell
             }
         };
         let fields = fields.into_iter().enumerate().map(cell).collect();
@@ -608,7 +621,8 @@ impl Binder<'_> {
     /// The rows of a query that runs only once in its statement.
     pub(super) fn shelved_once(&mut self, query: Query) -> Query {
         let handles = self.once(collected(&query), true);
-        let Source { sql, kind: _, fields } = self.shelved(&handles, query.outputs, true);
+        let Source { sql, kind: _, mut fields } = self.shelved(&handles, query.outputs, true);
+        fields.iter_mut().for_each(Field::close_inlets);
         Query::new(fields, format!(" FROM {sql}"))
     }
 
@@ -631,6 +645,9 @@ impl Binder<'_> {
             let is_for_each_row = is_lateral || self.references() > references;
             let takes_turns =
                 is_for_each_row && self.writes_between_rows && super::inline::reads_afresh(function);
+            // PostgreSQL makes the rows of a call among the outputs only as they are read.
+            let was_output = alias.is_some_and(|alias| alias.name.value == "the set");
+            let runs_whole = function.returns.is_set() && !was_output && self.must_run_to_its_end(function);
             let pasted = match takes_turns || self.must_interpret(object, function, &arguments) {
                 true => None,
                 false => self.keeping_path(function, |it| {
@@ -646,6 +663,7 @@ impl Binder<'_> {
                     joining.keeps_order |= is_lateral && function.volatility == 'v';
                     Query::new(fields, format!(" FROM {sql}{FENCE}"))
                 }
+                Some(query) if runs_whole && !is_lateral && !self.is_outline => self.materialized(query),
                 Some(query) => query,
             };
             let mut source = match self.is_outline {

@@ -4,7 +4,7 @@
 
 use std::borrow::Cow;
 
-use sqlparser::ast::{self, SelectItem, SetExpr};
+use sqlparser::ast::{self, Expr, SelectItem, SetExpr};
 use syntax::{
     lexer::Kind as Token,
     walk::{Met, Walk},
@@ -44,6 +44,33 @@ fn only_expression(query: &ast::Query) -> Option<&ast::Expr> {
 /// PostgreSQL too looks into a function that is one expression, and goes by what it finds there.
 fn is_opaque(function: &Function, query: &ast::Query) -> bool {
     only_expression(query).is_none() || function.is_security_definer || search_path::has_own_path(function)
+}
+
+/// PostgreSQL looks into a STRICT function only if it uses each parameter, and all that it calls is strict too.
+fn is_surely_strict(query: &ast::Query, function: &Function) -> bool {
+    let may_take_null = |part: Met| match part {
+        Met::Expr(Expr::BinaryOp { op, .. }) => !values::is_strict(&op.to_string()),
+        Met::Expr(Expr::Function(call)) => !values::is_strict(&call.name.to_string().to_ascii_lowercase()),
+        Met::Expr(
+            Expr::Identifier(_) | Expr::Value(_) | Expr::Nested(_) | Expr::UnaryOp { .. } | Expr::Cast { .. },
+        ) => false,
+        other => matches!(other, Met::Expr(_)),
+    };
+    let is_used = |(at, parameter): (usize, &catalog::objects::Parameter)| {
+        query.has(|part| match part {
+            Met::Expr(Expr::Identifier(name)) => syntax::name(name) == parameter.name,
+            Met::Expr(Expr::Value(value)) => {
+                matches!(&value.value, ast::Value::Placeholder(it) if *it == format!("${}", at + 1))
+            }
+            _ => false,
+        })
+    };
+    !query.has(may_take_null) && function.parameters.iter().enumerate().all(is_used)
+}
+
+fn takes_locks(function: &Function) -> bool {
+    let locks = |part: Met| matches!(part, Met::Query(query) if !query.locks.is_empty());
+    function.volatility == 'v' && syntax::query(&function.query).is_ok_and(|query| query.has(locks))
 }
 
 /// Whether a function of one query sees what its caller's statement has written.
@@ -144,7 +171,7 @@ impl<'a> Binder<'a> {
         if let Some(path) = path {
             self.path = path;
         }
-        self.note_stored_query(&function.query, catalog_reads)?;
+        self.note_stored_query(&function.query, catalog_reads, true)?;
         self.named.truncate(named);
         self.used.truncate(used);
         self.used.push(Part { relation: object.id, column: None });
@@ -256,6 +283,8 @@ impl<'a> Binder<'a> {
             || (function.volatility != 'i' && search_path::has_users_schema(self.catalog, function))
             || (search_path::has_own_path(function) && !self.may_be_indexed(function) && self.may_ask_for_path(function))
             || self.calling.contains(&object.id)
+            // SQLite leaves out a subquery whose value is not used.
+            || takes_locks(function)
             || most_volatile(arguments).is_volatile()
     }
 
@@ -291,7 +320,10 @@ impl<'a> Binder<'a> {
                 Folded::Perhaps
             }
             'i' => Folded::Always,
-            _ if function.is_strict || is_opaque(function, &*syntax::query(&function.query)?) => {
+            _ if let query = syntax::query(&function.query)?
+                && (is_opaque(function, &query)
+                    || function.is_strict && !is_surely_strict(&query, function)) =>
+            {
                 Folded::Perhaps
             }
             _ => Folded::InPlace,

@@ -31,6 +31,9 @@ pub struct Joins {
     pub locked: Vec<super::locking::Locked>,
     pub entries: Vec<Entry>,
     pub conditions: Vec<Condition>,
+    pub tree: Vec<super::holding::Join>,
+    /// The columns whose NULL each condition rejects. They are listed only where an entry has [inlets](super::inlets).
+    pub never_null: Vec<String>,
     /// The latest `=` that is SQLite's own, with its operands.
     pub equality: Option<(String, [Typed; 2])>,
     /// For each subquery that has a [guard](super::query::Query::guard), the hidden column that holds it. For a view that is written to, its condition.
@@ -101,7 +104,7 @@ pub fn alias(entry: &str) -> &str {
 }
 
 /// The aliases whose columns it reads. A string constant can only add to them.
-fn aliases(sql: &str) -> BTreeSet<&str> {
+pub fn aliases(sql: &str) -> BTreeSet<&str> {
     let words = sql.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '.');
     let is_alias = |word: &&str| word.strip_prefix('s').is_some_and(|number| number.parse::<u32>().is_ok());
     words.filter_map(|word| Some(word.split_once('.')?.0)).filter(is_alias).collect()
@@ -121,7 +124,7 @@ pub fn is_column(value: &Typed) -> bool {
 }
 
 /// The operands of a chain of ANDs, or of ORs.
-fn operands<'e>(expr: &'e Expr, operator: &BinaryOperator) -> Vec<&'e Expr> {
+pub fn operands<'e>(expr: &'e Expr, operator: &BinaryOperator) -> Vec<&'e Expr> {
     let (mut found, mut pending) = (Vec::new(), vec![expr]);
     while let Some(expr) = pending.pop() {
         match unparenthesized(expr) {

@@ -53,13 +53,20 @@ impl<'a> Binder<'a> {
         }
         self.note_entry(&joined, Some(table.id), [&table.name, &name]);
         let source = [TableWithJoins { relation: source.clone(), joins: Vec::new() }];
-        let (from, mut source) = self.sources(&source, None, Namespace::default())?;
+        let (mut from, mut source) = self.sources(&source, None, Namespace::default())?;
 
         let schema = self.schema_of(&target, &name).filter(|_| alias.is_none());
         let mut both = self.target_row(&target, &name, Place::Source(&own))?.0.in_schema(schema);
         both.extend(source.clone())?;
-        let (on, _) =
-            self.within(Scope::new(both, Clause::JOIN), |binder| binder.condition(on, "JOIN/ON"))?;
+        let inserts = clauses.iter().any(|clause| matches!(clause.action, MergeAction::Insert(_)));
+        let (on, _) = self.within(Scope::new(both, Clause::JOIN), |binder| {
+            // A row of the source that fails ON is then of no use.
+            if !inserts && binder.has_inlets() && !binder.may_have_effects(&**on) {
+                binder.unlisted(|binder| binder.filter(on, "JOIN/ON"))?;
+                binder.fill_inlets(&mut from, &mut String::new())?;
+            }
+            binder.condition(on, "JOIN/ON")
+        })?;
         let mut inputs = Vec::from_iter(
             (0..layout::row_types(table).len()).map(|at| Place::Source(&own).value(table, at)),
         );

@@ -20,6 +20,7 @@ mod from;
 mod from_json;
 mod function;
 mod hidden;
+mod holding;
 mod in_place;
 mod inlets;
 mod inline;
@@ -276,6 +277,8 @@ pub struct Binder<'a> {
     shapes: Vec<Vec<(String, crate::objects::Declared)>>,
     /// Every entry of any FROM, if the statement is being explained.
     labelled: Option<Vec<Labelled>>,
+    /// The type of each part of the tree, if the caller wants them.
+    pub types_by_address: Option<std::collections::BTreeMap<usize, Type>>,
     depth: usize,
     sources: usize,
     /// How much SQLite will copy, of WITH members and subqueries' outputs. That can grow exponentially.
@@ -422,6 +425,7 @@ impl<'a> Binder<'a> {
             sorted: Set::default(),
             shapes: Vec::new(),
             labelled: None,
+            types_by_address: None,
             depth: 0,
             sources: 0,
             copied_bytes: 0,
@@ -500,12 +504,14 @@ impl<'a> Binder<'a> {
     }
 
     /// For the query of a view or a function, which has just been bound. Before it there were `earlier` reads of catalogs.
-    fn note_stored_query(&mut self, query: &str, earlier: usize) -> Result<()> {
+    fn note_stored_query(&mut self, query: &str, earlier: usize, may_tell_schema: bool) -> Result<()> {
         if self.catalog_reads > earlier {
             let own = if crate::scan::asks_of_schemas(query)? {
                 HiddenCatalogs::BySchema
-            } else {
+            } else if may_tell_schema {
                 HiddenCatalogs::Whole
+            } else {
+                HiddenCatalogs::None
             };
             self.hidden_catalogs = self.hidden_catalogs.max(own);
         }

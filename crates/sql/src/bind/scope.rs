@@ -337,6 +337,10 @@ pub struct Scope {
     pub ungrouped: Vec<Field>,
     pub aggregated: bool,
     pub windowed: bool,
+    /// Conditions on constants alone. Unless they all hold, PostgreSQL discards the arm of a CASE that is being bound.
+    pub alive_if: Vec<String>,
+    /// What every window so far is partitioned by.
+    pub common_partition: Option<Vec<String>>,
     /// The SQL of each aggregate that has a volatile argument.
     pub volatile_aggregates: Vec<String>,
     pub reach: Option<super::reach::Reach>,
@@ -358,6 +362,8 @@ impl Scope {
             ungrouped: Vec::new(),
             aggregated: false,
             windowed: false,
+            alive_if: Vec::new(),
+            common_partition: None,
             volatile_aggregates: Vec::new(),
             reach: None,
             reached: Vec::new(),

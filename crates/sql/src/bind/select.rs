@@ -166,7 +166,10 @@ impl Binder<'_> {
             && (outputs_aggregate || !self.has_limit);
         // After the outputs, as in PostgreSQL: a parameter gets its type where it is first met.
         let (mut filter, mut grouping) = (self.where_clause(filter)?, group);
-        self.fill_inlets(&mut from)?;
+        if let Some(having) = having.filter(|_| !grouping.is_empty() && self.has_inlets()) {
+            self.copy_to_where(having, &mut filter)?;
+        }
+        self.fill_inlets(&mut from, &mut filter)?;
         let (guard, locked) = (self.guard(&filter), std::mem::take(&mut self.joins.locked));
         let scope = self.scope();
         let (shows_order, generates) =
@@ -257,13 +260,14 @@ impl Binder<'_> {
             order.iter().filter_map(|key| key.output).for_each(|at| outputs[at].stand_in = None);
         }
         let scope = self.scope();
-        let (keys, spans_rows) =
-            (if grouped { scope.keys.clone() } else { Default::default() }, scope.windowed);
+        let keys = if grouped { scope.keys.clone() } else { Default::default() };
+        let partition = scope.common_partition.take().filter(|_| scope.windowed);
         let decides = |at, field: &Field| {
-            let is_key = distinct_on.is_empty() || distinct_on.iter().any(|key| key.output == Some(at));
-            is_key && !spans_rows && (!grouped || keys.contains(&field.value.sql))
+            (distinct_on.is_empty() || distinct_on.iter().any(|key| key.output == Some(at)))
+                && partition.as_ref().is_none_or(|keys| keys.contains(&field.value.collated()))
+                && (!grouped || keys.contains(&field.value.sql))
         };
-        self.open_inlets((!from.is_empty()).then_some(&mut filter), &mut outputs, decides);
+        self.open_inlets(&mut filter, &mut outputs, decides);
         let from = if from.is_empty() { String::new() } else { format!(" FROM {}", from.join(", ")) };
         let mut query = Query {
             at_most_one_row,

@@ -105,8 +105,11 @@ impl Binder<'_> {
             let is_odd = scope.names.has(Kind::Recursion) || is_volatile;
             refuse_any(&[(is_odd, "a recursion or a volatile function beside grouping sets")])?;
             let mut arm = self.open(arm);
-            for field in arm.outputs.iter_mut().filter(|field| field.value.ty == Type::Unknown) {
-                field.value = self.resolved(field.value.clone())?;
+            for (at, field) in arm.outputs.iter_mut().enumerate() {
+                // Any other literal is left for the query's reader to give a type.
+                if field.value.ty == Type::Unknown && sorted_by.contains(&at) {
+                    field.value = self.resolved(field.value.clone())?;
+                }
             }
             if arms.push_mut((arm.sql(), arm)).0.len() * sets.len() > MAX_SQL_BYTES {
                 return Err(syntax::too_deep());

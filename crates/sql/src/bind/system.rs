@@ -245,3 +245,16 @@ impl Binder<'_> {
         self.stored.is_some() && !(self.is_filling && self.texts_apart == 0)
     }
 }
+
+/// Whether a condition on this column of a view could pick out a schema, by its name or by the oid of something in it.
+pub fn may_tell_schema(field: &Field) -> bool {
+    let column = field.source.and_then(|(oid, number)| {
+        let mut tables = [false, true].into_iter().flat_map(crate::system::all_of_kind);
+        tables.find(|table| table.oid == oid)?.columns.get(usize::try_from(number - 1).ok()?)
+    });
+    let is_other_name = |name: &str| {
+        !crate::scan::is_column_of_schemas(name)
+            && (field.value.ty == Type::Name || name.starts_with("is_") || name.ends_with("_type"))
+    };
+    !column.is_some_and(|it| matches!(it.ty, Type::Bool | Type::Int2 | Type::Char) || is_other_name(it.name))
+}

@@ -184,8 +184,16 @@ impl Binder<'_> {
                 self.note_condition(&mut condition);
                 if let Some(noted) = self.joins.conditions.last_mut().filter(|it| it.sql.contains("SELECT "))
                 {
-                    noted.searches = conjunct.has(|part| matches!(part, Met::Query(_)))
-                        && !conjunct.has(|part| matches!(part, Met::Expr(Expr::Subquery(_))));
+                    noted.searches = conjunct.has(|part| match part {
+                        Met::Expr(Expr::AnyOp { right, .. } | Expr::AllOp { right, .. }) => {
+                            matches!(**right, Expr::Subquery(_))
+                        }
+                        Met::Expr(other) => matches!(
+                            other,
+                            Expr::Exists { .. } | Expr::In { target: ast::InTarget::Subquery(_), .. }
+                        ),
+                        _ => false,
+                    });
                 }
                 if self.row_calls > row_calls {
                     computing.push((condition, self.used[used..].to_vec()));
@@ -204,6 +212,13 @@ impl Binder<'_> {
             volatile.push(boolean(mentioning_in_test(columns.map(|field| &field.value), &condition.sql)));
         }
         self.constants.gather(earlier_constants, Form::Filter);
+        if self.has_inlets() {
+            let columns = self.strict_in(expr, Some(true))?;
+            self.joins.never_null.extend(columns);
+            for conjunct in &conjuncts {
+                steady.extend(self.note_shared_by_arms(conjunct)?);
+            }
+        }
         for (mut condition, own) in computing {
             self.keep_behind(&mut condition, &own, &read, &steady);
             read.extend(own);

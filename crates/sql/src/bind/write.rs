@@ -571,8 +571,8 @@ impl<'a> Binder<'a> {
 
         let scope = Scope::new(names.clone(), Clause::UPDATE);
         let ((mut filter, (assigned, values)), _) = self.within(scope, |binder| {
-            let filter = binder.where_clause(filter)?;
-            binder.fill_inlets(&mut from)?;
+            let mut filter = binder.where_clause(filter)?;
+            binder.fill_inlets(&mut from, &mut filter)?;
             Ok((filter, binder.assignments(&changed, assignments)?))
         })?;
         self.speed_up_joins(from.iter_mut().chain([&mut filter]).collect())?;

@@ -302,7 +302,7 @@ fn leaves_out_schema(mut cursor: Cursor) -> bool {
     matches!(other, Some(Use::Filters(filters)) if !filters.iter().all(Filter::is_idle))
 }
 
-fn is_column(name: &str) -> bool {
+pub(crate) fn is_column(name: &str) -> bool {
     match name {
         "nspname" | "schemaname" | "schema_name" => true,
         "current_schema" | "information_schema" => false,

@@ -42,6 +42,7 @@ pub use subject::{Schemas, Subject};
 pub use syntax::locate;
 use values::{Result, SqlError, SqlState};
 
+pub(crate) use self::filter::is_column as is_column_of_schemas;
 use crate::{Arguments, Effect, PUBLIC, Statement, catalog::Name, grammar, oids::Oid, syntax, system};
 use syntax::{
     cursor::{self, Cursor},

@@ -255,6 +255,8 @@ fn names_stranger(text: &str, tokens: &[Token]) -> bool {
     // These functions are followed by the names and types of their columns.
     let takes_types = |token: &Token| token.is_name() && cursor::name(text, token).contains("_to_record");
     let lists_types = tokens.iter().any(takes_types);
+    let has_distinct_on =
+        (0..tokens.len()).any(|at| cursor::Cursor::new(text, &tokens[at..]).eat("distinct on"));
     let may_be_one = |at: usize| match (tokens[at - 1].kind, tokens.get(at + 1).map(|next| next.kind)) {
         (Kind::Cast, _) => true,
         (_, Some(Kind::Close | Kind::Comma | Kind::OpenBracket))
@@ -263,10 +265,11 @@ fn names_stranger(text: &str, tokens: &[Token]) -> bool {
             true
         }
         (Kind::Word(Keyword::As), Some(Kind::Close | Kind::OpenBracket)) => has_cast,
+        (Kind::Close, Some(Kind::Open | Kind::String)) if has_distinct_on => true,
         // An alias, with the names of its columns.
         (Kind::Close | Kind::Word(Keyword::As | Keyword::With | Keyword::Recursive), _) => false,
         // One letter before a string is its prefix, as in `X'1f'`.
-        (_, Some(Kind::String)) => tokens[at].text(text).len() > 1,
+        (_, Some(Kind::String)) => tokens[at].text(text).len() > 1 || tokens[at].end < tokens[at + 1].start,
         (_, next) => next == Some(Kind::Open),
     };
     (1..tokens.len()).any(|at| may_be_stranger(text, &tokens[at]) && may_be_one(at) && is_stranger(at))

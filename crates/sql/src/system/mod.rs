@@ -42,7 +42,7 @@ pub use functions::{Builtin, NEXT_IDENTITY, builtin, takes_oid};
 pub use locks::ListedLock;
 pub use postgres::type_named;
 pub use session::ListedRole;
-pub use table::{SystemColumn, SystemTable, columns, holds_oid, shelve, table};
+pub use table::{SystemColumn, SystemTable, all_of_kind, columns, holds_oid, shelve, table};
 pub use updatable::spans_rows;
 
 use crate::{catalog::Id, namespace::SYSTEM_SCHEMAS, sqlite::context::Context};

@@ -63,15 +63,28 @@ fn a_column_of_a_with_may_guard_a_constant() {
 }
 
 #[test]
+fn a_guard_that_names_a_column_may_be_decided_by_its_constants() {
+    for guard in ["0 IN (0, id)", "NOT 0 NOT IN (id, 1, 0)", "(0, id) <> (1, 1)", "coalesce(1, id) + 1 = 2"] {
+        assert_answered(&format!("UPDATE fields SET bill = CASE WHEN {guard} THEN 1 ELSE 1 / 0 END"));
+    }
+}
+
+#[test]
 #[should_panic(expected = "0A000")]
 fn known_bug_a_guarded_constant_can_stop_a_write() {
-    assert_answered("UPDATE fields SET bill = CASE WHEN 0 IN (0, id) THEN 1 ELSE 1 / 0 END");
+    assert_answered("UPDATE fields SET bill = CASE WHEN (0, id) IN ((1, 1)) THEN 1 / 0 END");
+}
+
+#[test]
+fn an_aggregate_in_a_dead_arm_is_not_worked_out() {
+    assert_answered("SELECT CASE WHEN 0 = 0 THEN 0 ELSE sum(value::int) END FROM fields");
+    assert_answered("SELECT CASE 1 WHEN 2 THEN sum(value::int) OVER () END FROM fields");
 }
 
 #[test]
 #[should_panic(expected = "22P02")]
 fn known_bug_a_value_that_no_row_needs_can_fail_a_query() {
-    assert_answered("SELECT CASE WHEN 0 = 0 THEN 0 ELSE sum(value::int) END FROM fields");
+    assert_answered("SELECT coalesce(0, sum(value::int)) FROM fields");
 }
 
 /// The other way round: PostgreSQL works out every constant before it looks at a row.

@@ -113,6 +113,11 @@ pub fn function(name: &str, args: &[Type]) -> Result<Function> {
     SCALARS.resolve(name, args)
 }
 
+/// Whether every function or operator of this name gives NULL for a NULL argument.
+pub fn is_strict(name: &str) -> bool {
+    SCALARS.is_strict(name)
+}
+
 pub fn is_set_function(name: &str) -> bool {
     GENERATORS.contains(name)
 }

@@ -79,6 +79,28 @@ INSERT INTO receipts SELECT id, paid FROM (SELECT id, kind, debit(id) AS paid FR
 DELETE FROM charges RETURNING id
 SELECT * FROM owners o LEFT JOIN (SELECT id, debit(id) FROM accounts) s ON s.id = o.id WHERE coalesce(s.id, 0) = 0
 DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT id, debit(id), count(*) OVER (PARTITION BY id) FROM accounts) s WHERE id = 2
+DELETE FROM charges RETURNING id
+? SELECT * FROM (SELECT id, debit(id), row_number() OVER (ORDER BY id) AS n FROM accounts) s WHERE n <= 2
+DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT id, debit(id) AS paid FROM accounts) s JOIN owners o ON o.id = s.id AND o.id = 2
+DELETE FROM charges RETURNING id
+MERGE INTO owners o USING (SELECT id, debit(id) AS paid FROM accounts) s ON o.id = s.id AND s.id = 2 WHEN MATCHED THEN UPDATE SET id = paid
+DELETE FROM charges RETURNING id
+MERGE INTO receipts r USING (SELECT id, debit(id) AS paid FROM accounts) s ON r.id = s.id AND s.id = 2 WHEN NOT MATCHED THEN INSERT VALUES (id, paid)
+DELETE FROM charges RETURNING id
+WITH p AS (SELECT 2 AS id) SELECT * FROM (SELECT id, debit(id) AS paid FROM accounts) s, p WHERE s.id = p.id
+DELETE FROM charges RETURNING id
+SELECT * FROM (SELECT 1 AS id, debit(1) UNION ALL SELECT 2, debit(2)) s WHERE id = 2
+DELETE FROM charges RETURNING id
+CREATE FUNCTION bill_all() RETURNS SETOF int LANGUAGE sql AS 'SELECT debit(id) FROM accounts'; SELECT 1 FROM bill_all() LIMIT 1
+DELETE FROM charges RETURNING id
+SELECT EXISTS (SELECT FROM bill_all())
+DELETE FROM charges RETURNING id
+DO $$ DECLARE r record; BEGIN SELECT * INTO r FROM bill_all(); END $$
+DELETE FROM charges RETURNING id
+? SELECT bill_all() LIMIT 1
+DELETE FROM charges RETURNING id
 
 ## A condition that goes into a view compares as it would outside (connected to it)
 CREATE EXTENSION citext; CREATE TABLE bills (id int PRIMARY KEY, total numeric, terms jsonb, payer citext, code char(4))

@@ -34,3 +34,8 @@ CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (2), (1); CREATE TABLE
 ? SELECT id FROM t ORDER BY ctid LIMIT 1
 ? SELECT array_agg(id ORDER BY ctid) FROM t
 SELECT n FROM heap ORDER BY ctid LIMIT 1
+
+## A query without a table finds the database's own functions and types (connected to it)
+CREATE FUNCTION fee(i int) RETURNS int LANGUAGE sql AS 'SELECT i + 1'; CREATE DOMAIN d AS int
+SELECT DISTINCT ON (x) fee(x) FROM unnest(ARRAY[1, 2]) x
+? SELECT d '5'

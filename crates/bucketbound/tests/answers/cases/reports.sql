@@ -146,3 +146,10 @@ WITH g AS (SELECT k, sum(n) s FROM b GROUP BY k) SELECT id, (SELECT count(*) FRO
 SELECT (SELECT count(*) FROM b WHERE b.n < g.s) FROM (SELECT k, sum(n) s FROM a GROUP BY k) g ORDER BY k LIMIT 3
 SELECT (SELECT to_jsonb(a) || jsonb_build_object('b', array_agg(b.n ORDER BY b.n)) FROM b WHERE b.k = a.k) FROM a ORDER BY id LIMIT 2
 SELECT generate_series(1, 2), (SELECT count(*) FROM b WHERE b.k = a.k) FROM a ORDER BY id, 1 LIMIT 3
+
+## A literal beside grouping sets gets its type from the query's reader
+CREATE TABLE sales (shop int, cents int); CREATE TABLE report (day date, shop int, cents int); INSERT INTO sales VALUES (1, 1)
+INSERT INTO report SELECT '2027-01-31', shop, sum(cents) FROM sales GROUP BY ROLLUP (shop) ORDER BY 2 RETURNING *
+SELECT NULL, sum(cents) FROM sales GROUP BY ROLLUP (shop) UNION ALL SELECT shop, cents FROM sales
+SELECT 'a', NULL, 'b' AS b, count(*) FROM sales GROUP BY ROLLUP (shop) ORDER BY 1, 3
+SELECT * FROM (SELECT 'a', count(*) FROM sales GROUP BY CUBE (shop)) s
