@@ -213,10 +213,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [Two merchants' oids can overlap](bug-small-differences-that-give-no-error.md) | open |
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
 | sessions | [An advisory key cannot be taken in both ways](bug-an-advisory-key-is-taken-in-two-ways.md) | open |
-| sessions | [An application's setting is NULL once it is undone](bug-an-undone-setting-was-null.md) | open |
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
-| security | [A supplied verifier can show that its role exists](bug-a-supplied-verifier-shows-its-role.md) | open |
-| security | [DROP ROLE orphans objects, privileges and policies](bug-drop-role-orphaned-objects.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
 | security | [The audit log lost lines if a node died, or nobody read it](bug-the-audit-log-lost-lines.md) | open |
 | operations | [Small faults of the tools and connectors](bug-small-faults-of-the-tools-and-connectors.md) | open |
@@ -379,6 +376,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [The fleet's feed left out tables that its publication named](bug-the-fleets-feed-left-out-published-tables.md) | fixed |
 | history | [Two identical polls in one statement both gave the changes](bug-two-identical-polls-gave-the-same-changes.md) | fixed |
 | history | [`verify` passed a copy whose past could not be read](bug-verify-overlooked-a-copys-origin.md) | fixed |
+| sql | [A cascade fired its partitions' statement triggers](bug-a-cascade-fired-its-partitions-statement-triggers.md) | fixed |
 | sql | [A catalog query for one merchant quietly read another's, and found nothing](bug-a-catalog-filter-read-the-wrong-merchant.md) | fixed |
 | sql | [A change of type ran USING twice, and checked constraints half way](bug-a-change-of-type-ran-using-twice.md) | fixed |
 | sql | [A key that was computed from constants lost its index](bug-a-computed-key-lost-its-index.md) | fixed |
@@ -394,6 +392,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A constant that fails did not stop a write, if it was in a subquery](bug-a-failing-constant-did-not-stop-a-write.md) | fixed |
 | sql | [A subquery gave a row although its HAVING was false](bug-a-false-having-gave-a-row.md) | fixed |
 | sql | [An aggregate with FILTER left out rows of a frame that began after its row](bug-a-filtered-window-left-out-rows.md) | fixed |
+| sql | [A function in SQL was cut short, or locked nothing](bug-a-function-in-sql-was-cut-short.md) | fixed |
 | sql | [A function in SQL read its times in UTC](bug-a-function-read-times-in-utc.md) | fixed |
 | sql | [A function with `SET search_path` used the wrong table](bug-a-functions-path-found-the-wrong-table.md) | fixed |
 | sql | [A pattern's group was filled where PostgreSQL leaves it out, or from another round](bug-a-group-was-filled-that-postgres-leaves-out.md) | fixed |
@@ -403,8 +402,10 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [An index or a generated column could hold an enum's label as text](bug-a-label-passed-for-immutable-text.md) | fixed |
 | sql | [An enum's new label could be used before it was committed](bug-a-label-was-used-before-its-commit.md) | fixed |
 | sql | [A large number in a catalog query led it to the last statement's merchant](bug-a-large-number-was-taken-for-an-oid.md) | fixed |
+| sql | [A part of a `WITH` changed rows that its statement's code had just written](bug-a-late-part-changed-rows-that-code-had-written.md) | fixed |
 | sql | [An endless recursion under LIMIT never ended inside IN](bug-a-limited-recursion-under-in-never-ended.md) | fixed |
 | sql | [A constant array of any length became a list](bug-a-long-constant-array-became-a-list.md) | fixed |
+| sql | [A concurrent index or a validation ended in doubt](bug-a-long-definition-ended-in-doubt.md) | fixed |
 | sql | [A name that the scanner missed was found in the wrong merchant](bug-a-missed-name-hit-another-merchant.md) | fixed |
 | sql | [`upper` and `ILIKE` on a `name` knew letters beyond ASCII](bug-a-name-knew-letters-beyond-ascii.md) | fixed |
 | sql | [A new generated column held wrong values](bug-a-new-generated-column-held-wrong-values.md) | fixed |
@@ -435,6 +436,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [COMMIT stored a currval that its own replay had not drawn](bug-currval-survives-the-replay.md) | fixed |
 | sql | [Differences from PostgreSQL were listed, and neither mended nor refused](bug-differences-were-listed-and-not-refused.md) | fixed |
 | sql | [DROP DATABASE ignored its name, and dropped the current database](bug-drop-database-ignored-its-name.md) | fixed |
+| sql | [Dumps changed what definitions meant, or did not restore](bug-dumps-changed-what-definitions-meant.md) | fixed |
 | sql | [Every check of a balance came before any debit](bug-every-check-came-before-any-debit.md) | fixed |
 | sql | [FOR UPDATE locked nothing through a view, or beside one](bug-for-update-locked-nothing-beside-a-view.md) | fixed |
 | sql | [A prepared statement failed in every database whose types differed from its first](bug-guessed-types-in-another-database.md) | fixed |
@@ -467,6 +469,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [Triggers saw the wrong rows of their own statement](bug-triggers-saw-the-wrong-rows-of-their-statement.md) | fixed |
 | sql | [An index was made twice, and closed catalogs were shown as open](bug-two-listed-differences-of-indexes-and-rights.md) | fixed |
 | sql | [Two locks were accepted and excluded nobody](bug-two-locks-exclude-nobody.md) | fixed |
+| sql | [A literal beside `ROLLUP` was text, and a function was not found](bug-two-queries-got-the-wrong-error.md) | fixed |
 | sql | [Two transactions shared a `txid_current()`](bug-two-transactions-shared-a-number.md) | fixed |
 | sql | [Valid names were refused, or said not to exist](bug-valid-names-were-not-found.md) | fixed |
 | sql | [Some writes that PostgreSQL refuses were taken](bug-writes-that-postgres-refuses-were-taken.md) | fixed |
@@ -499,6 +502,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A stream failed if it read on during a takeover](bug-a-stream-failed-during-a-takeover.md) | fixed |
 | sessions | [A query committed its first part, and then reported a syntax error](bug-a-syntax-error-came-after-a-commit.md) | fixed |
 | sessions | [A wait for an advisory lock never ended after its node was replaced](bug-a-wait-for-an-advisory-lock-never-ended.md) | fixed |
+| sessions | [An application's setting is NULL once it is undone](bug-an-undone-setting-was-null.md) | fixed |
 | sessions | [The answers of a first run came with 40003](bug-answers-of-a-first-run-came-with-40003.md) | fixed |
 | sessions | [Deferred triggers and resumed procedures saw an earlier session](bug-commit-fired-triggers-in-a-stale-session.md) | fixed |
 | sessions | [COPY reported success and stored other rows than its file held](bug-copy-drops-rows.md) | fixed |
@@ -518,6 +522,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A refused COMMIT left its block open without its writes](bug-refused-commit-keeps-its-block.md) | fixed |
 | sessions | [A transaction that ran again could go unanswered for a minute](bug-reruns-had-no-deadline.md) | fixed |
 | sessions | [Reruns on a busy database wait over 10 s for an answer](bug-reruns-queue-for-ten-seconds.md) | fixed |
+| sessions | [`RESET ROLE` came too late for a deferred trigger](bug-reset-role-came-too-late-for-a-deferred-trigger.md) | fixed |
 | sessions | [RETURNING locks nothing before an advisory lock in a first query](bug-returning-in-a-first-query-locks-nothing.md) | fixed |
 | sessions | [ROLLBACK TO dropped writes from before its savepoint](bug-rollback-to-dropped-earlier-writes.md) | fixed |
 | sessions | [The end of a session dropped a lasting schema](bug-session-drops-another-schema.md) | fixed |
@@ -528,6 +533,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [A definer function used its caller's schema](bug-a-definer-used-its-callers-schema.md) | fixed |
 | security | [A definer function's cursor is read as its owner](bug-a-definers-cursor-is-read-as-its-owner.md) | fixed |
 | security | [A disabled role kept its sessions on a node that could not read the roles](bug-a-disabled-role-kept-its-sessions.md) | fixed |
+| security | [A domain's check showed hidden rows of the past](bug-a-domain-showed-hidden-rows-of-the-past.md) | fixed |
 | security | [A dozen tenants could take a whole pool of memory](bug-a-dozen-tenants-took-a-pool.md) | fixed |
 | security | [A drop that is sent whole can conflict with a cluster's first role](bug-a-drop-conflicts-with-the-first-role.md) | fixed |
 | security | [A merchant could search for a schema with another's fingerprint](bug-a-fingerprint-could-be-forged.md) | fixed |
@@ -546,12 +552,14 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [An open session kept a revoked group](bug-a-session-kept-a-revoked-group.md) | fixed |
 | security | [A slot passed to a dropped role's namesake](bug-a-slot-passed-to-a-namesake.md) | fixed |
 | security | [A statement that read no table escaped its database's limits](bug-a-statement-without-tables-escaped-its-limits.md) | fixed |
+| security | [A supplied verifier can show that its role exists](bug-a-supplied-verifier-shows-its-role.md) | fixed |
 | security | [An export held temporary tables, and rows that never committed](bug-an-export-held-other-sessions-rows.md) | fixed |
 | security | [An imported trigger lent the importer's rights](bug-an-imported-trigger-lent-the-importers-rights.md) | fixed |
 | security | [Any definition gave its role every enum](bug-any-definition-took-every-type.md) | fixed |
 | security | [CONNECT was enough to hear every notification](bug-connect-was-enough-to-hear.md) | fixed |
 | security | [Definitions passed by the check of rights](bug-definitions-passed-by-the-check-of-rights.md) | fixed |
 | security | [DROP OWNED left a role its grant on the database](bug-drop-owned-left-the-grant.md) | fixed |
+| security | [DROP ROLE orphans objects, privileges and policies](bug-drop-role-orphaned-objects.md) | fixed |
 | security | [Grants that 0.1.0 took began to fail](bug-grants-of-the-first-release-failed.md) | fixed |
 | security | [`import` bound names in `public` to the merchant's own objects](bug-import-gave-names-in-public-to-the-merchant.md) | fixed |
 | security | [`import` refreshed a materialized view past row security](bug-import-refreshed-a-view-past-row-security.md) | fixed |

@@ -219,3 +219,21 @@ async fn a_limit_that_a_role_chose_is_not_restored_as_its_ceiling() {
     let stored = send("postgres", "SELECT is_ceiling, value FROM pg_access.settings ORDER BY 1").await;
     assert_eq!(stored, "f|50s\nt|55s");
 }
+
+#[tokio::test]
+async fn a_restored_definition_means_what_its_original_did() {
+    let both = Both::start().await;
+    let (definitions, probes) = include_str!("applications/meanings.sql").split_once("-- Probes").unwrap();
+    let send = async |server: &Server, database: &str, sql: &str| {
+        run(server.client("psql").args(["-Atq", "--command", sql, database])).await
+    };
+    for server in [&both.real, &both.ours] {
+        send(server, "shop", definitions).await;
+    }
+    send(&both.ours, "shop", "GRANT CONNECT ON ALL DATABASES TO clerk").await;
+    let (expected, dump) = (send(&both.real, "shop", probes).await, both.ours.dump("shop", &[]).await);
+    for server in [&both.real, &both.ours] {
+        server.restore("restored", dump.clone(), true).await;
+        assert_same(&send(server, "restored", probes).await, &expected);
+    }
+}

@@ -17,7 +17,8 @@ pub const SEARCH_PATH: &str = "search_path";
 const FIRST_FORMAT_WITH_NAMES: u8 = 13;
 
 fn spell<'n>(names: impl IntoIterator<Item = &'n str>) -> String {
-    Vec::from_iter(names.into_iter().map(quote_identifier)).join(", ")
+    let list = names.into_iter().map(quote_identifier).reduce(|list, next| format!("{list}, {next}"));
+    list.unwrap_or_else(|| quote_identifier(""))
 }
 
 pub fn has_own_path(function: &Function) -> bool {
@@ -132,5 +133,14 @@ pub fn keep_paths_by_name(catalog: &mut Catalog) {
         if let Body::Function(function) = &mut catalog.defined[at].body {
             function.settings = all;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    /// pg_dump would write `SET search_path TO`, which does not restore.
+    #[test]
+    fn a_path_without_a_schema_is_spelt_as_an_empty_name() {
+        assert_eq!(super::spell([]), "\"\"");
     }
 }

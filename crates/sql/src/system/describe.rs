@@ -71,10 +71,33 @@ impl<'a> Describer<'a> {
         });
     }
 
-    pub(super) fn as_written(self, text: &str) -> String {
+    /// A FROM that has the table's row under each of these names.
+    pub(super) fn rows_of(self, table: &Table, names: &[&str]) -> String {
+        let schema = self.context.catalog.schema_name(table.schema).map(String::from);
+        let table = crate::catalog::Name { schema, name: table.name.clone() }.quoted();
+        format!(
+            "FROM {}",
+            Vec::from_iter(names.iter().map(|name| format!("{table} AS {}", quote(name)))).join(", ")
+        )
+    }
+
+    /// `from` has the columns that it may read.
+    pub(super) fn as_written(self, text: &str, from: &str) -> String {
         let Ok(mut tree) = syntax::expression(text) else { return text.into() };
+        if let Ok(mut query) = syntax::query(&format!("SELECT ({text}) {from}")) {
+            spell::qualify_operators(self.style(), &mut query, &[]);
+            if let Some([ast::SelectItem::UnnamedExpr(typed)]) =
+                query.body.as_select().map(|it| &it.projection[..])
+            {
+                tree = typed.clone();
+            }
+        }
         self.rename_for_client(&mut tree);
         format!("({})", syntax::unparenthesized(&tree))
+    }
+
+    fn over_row(self, table: &Table, text: &str) -> String {
+        self.as_written(text, &self.rows_of(table, &[&table.name]))
     }
 
     pub fn view(self, view: &View) -> Result<String> {
@@ -94,9 +117,9 @@ impl<'a> Describer<'a> {
     pub fn default(self, table: &Table, column: &Column) -> Option<String> {
         match &column.fill {
             Fill::Null | Fill::Identity { .. } => None,
-            Fill::Default(text) | Fill::Generated(Expression { text, .. }) => {
-                Some(spell::fill(self.style(), table, column, text).unwrap_or_else(|| self.as_written(text)))
-            }
+            Fill::Default(text) | Fill::Generated(Expression { text, .. }) => Some(
+                spell::fill(self.style(), table, column, text).unwrap_or_else(|| self.over_row(table, text)),
+            ),
             Fill::Serial(sequence) => {
                 let name = self.context.visible_name(self.context.catalog.find_id(*sequence)?);
                 Some(format!("nextval('{}'::regclass)", name.replace('\'', "''")))
@@ -106,7 +129,7 @@ impl<'a> Describer<'a> {
 
     pub fn condition(self, table: &Table, condition: &Expression) -> String {
         spell::condition(self.style(), table, &condition.text)
-            .unwrap_or_else(|| self.as_written(&condition.text))
+            .unwrap_or_else(|| self.over_row(table, &condition.text))
     }
 
     /// A key's column or expression, and whether an index can list it without brackets.
@@ -114,7 +137,7 @@ impl<'a> Describer<'a> {
         match term {
             Term::Column(position) => (quote(&table.columns[*position].name), true),
             Term::Expression(Expression { text, .. }) => {
-                spell::key(self.style(), table, text).unwrap_or_else(|| (self.as_written(text), false))
+                spell::key(self.style(), table, text).unwrap_or_else(|| (self.over_row(table, text), false))
             }
         }
     }

@@ -689,11 +689,18 @@ impl Describer<'_> {
     /// The default of a domain or a parameter.
     fn value_for(self, declared: Declared, text: &str) -> String {
         let column = Declared { typmod: Typmod::NONE, ..declared }.column("");
-        spell::fill(self.style(), &Default::default(), &column, text).unwrap_or_else(|| self.as_written(text))
+        spell::fill(self.style(), &Default::default(), &column, text)
+            .unwrap_or_else(|| self.as_written(text, ""))
     }
 
     fn domain_condition(self, domain: &Domain, condition: &Expression) -> String {
-        spell::domain_condition(self.style(), domain.base, &condition.text)
-            .unwrap_or_else(|| self.as_written(&condition.text))
+        spell::domain_condition(self.style(), domain.base, &condition.text).unwrap_or_else(|| {
+            let home = self.context.catalog.definer_of(Declared::plain(domain.base.ty));
+            let schema =
+                home.and_then(|it| self.context.catalog.schema_name(it.schema)).unwrap_or("pg_catalog");
+            let from =
+                format!("FROM (SELECT NULL::{}.{} AS value) domain", quote(schema), domain.base.ty.name());
+            self.as_written(&condition.text, &from)
+        })
     }
 }

@@ -310,20 +310,16 @@ fn is_member(context: &mut Context, arguments: &[Value]) -> Result<Value> {
 
 impl Describer<'_> {
     fn policy_condition(self, table: &catalog::Table, stored: &View) -> Option<String> {
+        let SetExpr::Select(select) = *syntax::query(&stored.query).ok()?.body else { return None };
+        let mut condition = select.selection?;
         if stored.query.matches("SELECT ").count() == 1 {
-            let SetExpr::Select(select) = *syntax::query(&stored.query).ok()?.body else { return None };
-            let mut condition = select.selection?;
             syntax::column_names::respell(&mut condition, None);
             let text = syntax::stored(&condition, syntax::expression).ok()?;
             return Some(self.condition(table, &catalog::Expression { text, columns: Vec::new() }));
         }
-        let whole = spell::view(self.context, self.pretty, stored)
-            .or_else(|| spell::view_as_written(self, stored).ok());
-        let whole = whole.unwrap_or_else(|| stored.query.clone());
-        // The table's name comes first, and may hold anything between its quotes.
-        let is_clause = |(at, _): &(usize, _)| whole[..*at].matches('"').count().is_multiple_of(2);
-        let (at, word) = whole.match_indices(" WHERE ").find(is_clause)?;
-        Some(whole[at + word.len()..].trim_end_matches(';').into())
+        let spelt = spell::policy(self.context, self.pretty, stored)
+            .or_else(|| spell::policy_as_written(self, table, stored).ok());
+        Some(spelt.unwrap_or_else(|| condition.to_string()))
     }
 }
 

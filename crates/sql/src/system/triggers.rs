@@ -143,7 +143,10 @@ pub const BUILTINS: &[Builtin] = &[
 impl Describer<'_> {
     fn when(self, table: &catalog::Table, trigger: &Trigger) -> Option<String> {
         let text = trigger.condition.as_ref()?;
-        Some(spell::trigger_condition(self.style(), table, text).unwrap_or_else(|| self.as_written(text)))
+        Some(
+            spell::trigger_condition(self.style(), table, text)
+                .unwrap_or_else(|| self.as_written(text, &self.rows_of(table, &["old", "new"]))),
+        )
     }
 
     fn action(self, trigger: &Trigger) -> Option<String> {

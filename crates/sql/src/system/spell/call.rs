@@ -39,8 +39,9 @@ impl Speller<'_> {
                 self.written_cast(expr, data_type)
             }
             Expr::TypedString(typed) => {
-                let (ty, typmod) =
-                    syntax::data_type(&typed.data_type).ok().filter(|(ty, _)| *ty != Type::Bpchar)?;
+                let (ty, typmod) = syntax::data_type(&typed.data_type)
+                    .ok()
+                    .filter(|(ty, _)| ![Type::Bpchar, Type::Bit].contains(ty))?;
                 self.cast(self.literal(&typed.value.value, "")?, ty, typmod)
             }
             Expr::Interval(interval) if interval.leading_field.is_none() => {

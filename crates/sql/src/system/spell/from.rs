@@ -36,6 +36,8 @@ pub struct Scope<'a> {
     entries: Vec<(Name, Vec<Field>)>,
     /// For unqualified names and `*`.
     pub visible: Vec<Field>,
+    /// The only column of a function also goes by the name of its entry.
+    wholes: Vec<Field>,
     /// The definitions in its WINDOW clause.
     pub windows: Vec<String>,
     /// The names in the USING of each join that the entry at hand is in.
@@ -43,7 +45,7 @@ pub struct Scope<'a> {
 }
 
 /// The entries of a FROM clause that are not joins.
-fn leaves<'q>(entry: &'q TableWithJoins, found: &mut Vec<&'q TableFactor>) {
+pub fn leaves<'q>(entry: &'q TableWithJoins, found: &mut Vec<&'q TableFactor>) {
     for factor in [&entry.relation].into_iter().chain(entry.joins.iter().map(|join| &join.relation)) {
         match factor {
             TableFactor::NestedJoin { table_with_joins, alias: None } => leaves(table_with_joins, found),
@@ -53,7 +55,7 @@ fn leaves<'q>(entry: &'q TableWithJoins, found: &mut Vec<&'q TableFactor>) {
 }
 
 /// The name that is written in an entry, and its alias.
-fn written(factor: &TableFactor) -> Option<(Name, Option<&TableAlias>)> {
+pub fn written(factor: &TableFactor) -> Option<(Name, Option<&TableAlias>)> {
     Some(match factor {
         TableFactor::Table { name, alias, .. } | TableFactor::Function { name, alias, .. } => {
             (syntax::object_name(name).ok()?, alias.as_ref())
@@ -83,8 +85,8 @@ fn rename(fields: &mut [Field], alias: Option<&TableAlias>) {
 
 impl<'a> Scope<'a> {
     pub fn outermost(style: Style<'a>, view: &'a View) -> Self {
-        let (members, names, entries, visible, windows, using) = Default::default();
-        Self { style, depth: 0, view, outer: None, members, names, entries, visible, windows, using }
+        let (members, names, entries, visible, wholes, windows, using) = Default::default();
+        Self { style, depth: 0, view, outer: None, members, names, entries, visible, wholes, windows, using }
     }
 
     pub fn inner(&self, levels: usize) -> Scope<'_> {
@@ -100,14 +102,15 @@ impl<'a> Scope<'a> {
         spell(&mut Speller { style: self.style, columns: &columns, scope: Some(self), depth: self.depth })
     }
 
-    fn column(&self, parts: &[Ident]) -> Option<Spelt> {
+    pub(super) fn column(&self, parts: &[Ident]) -> Option<Spelt> {
         let (name, qualifier) =
             parts.split_last().map(|(name, qualifier)| (syntax::name(name), qualifier))?;
         let find = |fields: &[Field]| {
             fields.iter().find(|field| field.name == name).map(|field| field.value.clone())
         };
         match qualifier {
-            [] => self.outward().find_map(|scope| find(&scope.visible)),
+            [] => (self.outward().find_map(|scope| find(&scope.visible)))
+                .or_else(|| self.outward().find_map(|scope| find(&scope.wholes))),
             [schema @ .., table] => {
                 find(self.fields_of(&Name {
                     schema: schema.last().map(syntax::name),
@@ -118,11 +121,11 @@ impl<'a> Scope<'a> {
     }
 
     pub fn fields_of(&self, name: &Name) -> Option<&Vec<Field>> {
-        let is_it = |own: &Name| {
-            own.name == name.name
-                && (own.schema == name.schema || own.schema.is_none() || name.schema.is_none())
-        };
-        self.outward().flat_map(|scope| &scope.entries).find(|(own, _)| is_it(own)).map(|(_, fields)| fields)
+        let namesakes =
+            || self.outward().flat_map(|scope| &scope.entries).filter(|(own, _)| own.name == name.name);
+        // No entry has that schema if its table has been moved since.
+        let exact = namesakes().find(|(own, _)| name.schema.is_none() || own.schema == name.schema);
+        exact.or_else(|| namesakes().find(|(own, _)| own.schema.is_some())).map(|(_, fields)| fields)
     }
 
     /// Adds a member of a WITH.
@@ -237,7 +240,7 @@ impl<'a> Scope<'a> {
         }
         let ((name, alias), called) = (written(factor)?, self.names.get(self.entries.len())?.clone());
         let mut lists_columns = alias.is_some_and(|alias| !alias.columns.is_empty());
-        let mut later = Vec::new();
+        let (mut later, mut is_function) = (Vec::new(), false);
         let (mut text, mut fields, own_name) = match factor {
             TableFactor::Table { args: None, .. } if let Some(fields) = self.member(&name) => {
                 (quote(&name.name), fields.clone(), Some(&*name.name))
@@ -269,7 +272,7 @@ impl<'a> Scope<'a> {
                 (format!("{}({text})", if *lateral { "LATERAL " } else { "" }), fields, None)
             }
             function => {
-                lists_columns = true;
+                (lists_columns, is_function) = (true, true);
                 let column = alias.map_or(name.name.clone(), |alias| syntax::name(&alias.name));
                 self.function(function, &name.name, column).map(|(text, fields)| (text, fields, None))?
             }
@@ -295,8 +298,18 @@ impl<'a> Scope<'a> {
             };
         }
         self.visible.extend(fields.iter().cloned());
-        self.entries
-            .push((alias.map_or(name.clone(), |alias| Name::plain(syntax::name(&alias.name))), fields));
+        let known_as = match alias {
+            Some(alias) => Name::plain(syntax::name(&alias.name)),
+            None => {
+                let relation = self.relation(&name).filter(|_| self.member(&name).is_none());
+                let home = relation.and_then(|(it, _)| self.style.names?.catalog.schema_name(it.schema()));
+                Name { schema: name.schema.clone().or(home.map(String::from)), name: name.name.clone() }
+            }
+        };
+        if let (true, [only]) = (is_function, &fields[..]) {
+            self.wholes.push(Field { name: known_as.name.clone(), value: only.value.clone() });
+        }
+        self.entries.push((known_as, fields));
         Some(indented(&text, INDENT))
     }
 
@@ -350,7 +363,10 @@ impl<'a> Scope<'a> {
         let is_lateral = says_lateral || alone.is_none_or(|alone| alone.text != value.text);
         let (mut text, mut fields) =
             (if is_lateral { format!("LATERAL {}", value.text) } else { value.text.clone() }, Vec::new());
-        fields.push(Field { name: column, value });
+        // A row would be spread over several columns.
+        (!matches!(value.ty, Type::Composite(_) | Type::Record)).then_some(())?;
+        let is_of_elements = name.starts_with("json") && name.contains("_array_elements");
+        fields.push(Field { name: if is_of_elements { "value".into() } else { column }, value });
         if *with_ordinality {
             text += " WITH ORDINALITY";
             fields.push(Field {
@@ -367,8 +383,14 @@ impl Speller<'_> {
         let values = self.expressions(operands.iter().copied())?;
         let function =
             values::set_function(name, &Vec::from_iter(values.iter().map(|value| value.ty))).ok()?;
-        let values =
-            self.fit(values, &function.args, function.untyped_from).filter(|_| !name.starts_with("json"))?;
+        let is_plain =
+            !name.starts_with("json") || name.contains("_array_elements") || name.ends_with("_object_keys");
+        let values = self.fit(values, &function.args, function.untyped_from).filter(|_| is_plain)?;
+        let of_extension = self.style.names.filter(|_| !values::is_builtin(name)).and_then(|context| {
+            let extension = context.catalog.extension(values::Extension::of_function(name)?.name)?;
+            Some(context.object_name(extension, name))
+        });
+        let name = of_extension.as_deref().unwrap_or(name);
         Some(Spelt::new(format!("{name}({})", list(&values)), function.result, Shape::Call))
     }
 }

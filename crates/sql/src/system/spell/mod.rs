@@ -8,14 +8,16 @@
 mod aggregate;
 mod call;
 mod from;
+mod operators;
 mod view;
 mod written;
 
 use sqlparser::ast::{self, BinaryOperator, Expr, Ident, InTarget, UnaryOperator};
 use values::{Category, Env, Type, Typmod, Value, quote_identifier as quote};
 
-pub use view::view;
-pub use written::view_as_written;
+pub use operators::qualify_operators;
+pub use view::{policy, view};
+pub use written::{policy_as_written, view_as_written};
 
 use crate::{
     bind::is_one_family,
@@ -163,10 +165,11 @@ pub fn fill(style: Style, table: &Table, column: &Column, text: &str) -> Option<
     })
 }
 
-/// `character` alone would mean `character(1)`.
+/// `character` alone would mean `character(1)`, and `bit` likewise.
 pub fn type_name(ty: Type, typmod: Typmod) -> String {
     match (ty.element().unwrap_or(ty), typmod) {
         (Type::Bpchar, Typmod::NONE) => format!("bpchar{}", if ty.is_array() { "[]" } else { "" }),
+        (Type::Bit, Typmod::NONE) => format!("\"bit\"{}", if ty.is_array() { "[]" } else { "" }),
         _ => ty.format(typmod),
     }
 }
@@ -249,7 +252,8 @@ impl Speller<'_> {
         use BinaryOperator::{And, Or};
         match expr {
             Expr::Identifier(name) => {
-                (self.columns)(std::slice::from_ref(name)).or_else(|| call::keyword(&name.value))
+                let keyword = call::keyword(&name.value).filter(|_| name.quote_style.is_none());
+                keyword.or_else(|| (self.columns)(std::slice::from_ref(name)))
             }
             Expr::CompoundIdentifier(parts) => (self.columns)(parts),
             Expr::Value(value) => self.literal(&value.value, ""),
@@ -302,6 +306,8 @@ impl Speller<'_> {
     }
 
     fn literal(&self, value: &ast::Value, sign: &str) -> Option<Spelt> {
+        let bits =
+            |text: String| Some(self.constant(Type::Bit.parse_text(&text, self.style.env).ok()?, Type::Bit));
         Some(match value {
             ast::Value::Number(digits, _) => {
                 let read =
@@ -311,6 +317,8 @@ impl Speller<'_> {
             }
             ast::Value::Boolean(truth) => self.constant((*truth).into(), Type::Bool),
             ast::Value::Null => self.constant(Value::Null, Type::Unknown),
+            ast::Value::SingleQuotedByteStringLiteral(digits) => bits(format!("b{digits}"))?,
+            ast::Value::HexStringLiteral(digits) => bits(format!("x{digits}"))?,
             string => self.constant(string.clone().into_string()?.into(), Type::Unknown),
         })
     }

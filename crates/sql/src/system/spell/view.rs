@@ -28,7 +28,8 @@ pub fn view(context: &Context, pretty: bool, view: &View) -> Option<String> {
     let style = Style { pretty, env: &context.env, names: Some(context) };
     let names: Vec<_> = view.columns.iter().map(|column| column.name.clone()).collect();
     let query = syntax::query(&view.query).ok()?;
-    let text = Scope::outermost(style, view).query(&query, Labels::Given(&names))?.text(style)?.0;
+    let labels = if names.is_empty() { Labels::Own } else { Labels::Given(&names) };
+    let text = Scope::outermost(style, view).query(&query, labels)?.text(style)?.0;
 
     // A dump is made of this text, so it must be seen to read the same columns as the view does.
     let uses = |query: &ast::Query, sources, path| {
@@ -47,6 +48,21 @@ pub fn view(context: &Context, pretty: bool, view: &View) -> Option<String> {
     // A stored definition cannot be read by any other path, nor with the database's name for a schema's.
     let can_be_read = context.naming.sees_schemas && [&[], STORED_PATH].contains(&context.visible_schemas());
     again.map_or(!can_be_read, |again| Some(again) == uses(&query, &view.sources, &[])).then(|| text + ";")
+}
+
+/// The WHERE of a policy's stored query. Its table's columns are qualified only inside subqueries.
+pub fn policy(context: &Context, pretty: bool, stored: &View) -> Option<String> {
+    view(context, pretty, stored)?;
+    let style = Style { pretty, env: &context.env, names: Some(context) };
+    let SetExpr::Select(select) = *syntax::query(&stored.query).ok()?.body else { return None };
+    let mut scope = Scope::outermost(style, stored);
+    scope.reserve_names(&select.from)?;
+    scope.from(&select.from)?;
+    let columns = |parts: &[ast::Ident]| {
+        Some(Spelt { text: quote(&syntax::name(parts.last()?)), ..scope.column(parts)? })
+    };
+    let mut speller = Speller { style, columns: &columns, scope: Some(&scope), depth: 0 };
+    Some(speller.typed(select.selection.as_ref()?, Type::Bool)?.text)
 }
 
 /// What the outputs of a query are called.
@@ -344,7 +360,9 @@ impl Scope<'_> {
             let (value, is_bracketed) =
                 self.spelling(|speller| Some((speller.expression(expr)?, speller.is_bracketed(expr)?)))?;
             let bare = match labels {
-                _ if is_column(expr) && value.shape == Shape::Atom => Some(column_name(expr)),
+                _ if is_column(expr) && value.shape == Shape::Atom => {
+                    Some(column_name(expr)).filter(|name| value.text.ends_with(&format!(".{}", quote(name))))
+                }
                 Labels::Unseen | Labels::GivenUnseen(_) => Some("?column?".into()),
                 Labels::Given(_) | Labels::Own => None,
             };
@@ -481,6 +499,7 @@ impl Speller<'_> {
     ) -> Option<Spelt> {
         let (left, (text, right)) = (self.expression(left)?, self.subquery(query)?);
         let [left_type, ..] = Self::signature(left.ty, name, right?.ty)?;
+        let name = &*self.operator_name(name, left_type);
         let test =
             if (name, quantifier) == ("=", "ANY") { "IN".into() } else { format!("{name} {quantifier}") };
         let left = self.coerce(left, left_type)?.text;
