@@ -108,6 +108,15 @@ impl<B: Backend> Session<'_, B> {
     ) -> Result<()> {
         let answer = self.evaluate_among_sessions(statement, query).await;
         self.end_fetches(answer.is_ok()).boxed().await;
+        // It ran without a database, so the function may well exist.
+        if query.names.may_call_stored_code
+            && answer.as_ref().is_err_and(|it| it.state == SqlState::UNDEFINED_FUNCTION)
+        {
+            return Err(values::SqlError::unsupported(
+                "a database's own function beside one that the session answers",
+                "Call each in a statement of its own.",
+            ));
+        }
         self.answer(reply, answer?);
         Ok(())
     }

@@ -39,3 +39,4 @@ SELECT n FROM heap ORDER BY ctid LIMIT 1
 CREATE FUNCTION fee(i int) RETURNS int LANGUAGE sql AS 'SELECT i + 1'; CREATE DOMAIN d AS int
 SELECT DISTINCT ON (x) fee(x) FROM unnest(ARRAY[1, 2]) x
 ? SELECT d '5'
+? SELECT fee(1), pg_current_wal_lsn() IS NULL
