@@ -23,6 +23,6 @@ So it is told a number past all of those, as by a PostgreSQL whose ids have wrap
 
 **Cost.** One comparison of the session's name for each request, and one lookup in the signal table for each watermark.
 
-**Not covered.** If the node that Debezium is connected to dies, its statement fails with its connection, as with any server.
+**Not covered** is the loss of [Debezium's own connection](bug-debeziums-snapshot-ends-with-its-connection.md).
 
 **Tests.** `debeziums_snapshots_outlast_each_failure_of_their_owner` is drawn from seeds, and has its neighbours in `crates/sim/tests/feed/debezium.rs`. With Debezium itself, all 3,000 rows arrived in three runs with a kill, and in one with `read.only`.

@@ -32,3 +32,5 @@ when all shared one processor. That is a far worse shortage, and shows only the 
 
 **A node did not open its port in 40 s,** once, when it was started again with an empty disk and a clock 16 s further back. The probe kept no log, and did not look whether the process had exited.
 We made 516 more starts in that probe's way, at a load of 60, and the slowest took 3.6 s. With nothing that shows it, there is no test.
+
+**A test of dumps got 40001, "a node cannot be reached",** once, for a transaction across two nodes. A coordinator gives up on a silent peer long before anybody replaces it. Stopping one of two nodes for 0.9 s gave the same words after 0.3 s, and four shorter stops gave none.

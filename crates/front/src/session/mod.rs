@@ -326,7 +326,9 @@ impl<'a, B: Backend> Session<'a, B> {
         }
         let was_under_way = loop {
             let draining = self.front.registry.draining();
-            if draining.is_some_and(|deadline| !in_transaction || self.front.host.now() >= deadline) {
+            // Debezium must find its stream ended first, or it takes our error for the end of a table.
+            let may_stay = in_transaction || self.is_debezium();
+            if draining.is_some_and(|deadline| !may_stay || self.front.host.now() >= deadline) {
                 let message =
                     "terminating connection because this node is shutting down, or cut off from its peers";
                 return Err(SqlError::new(SqlState::SHUTTING_DOWN, message).into());

@@ -405,10 +405,10 @@ impl<B: Backend> Session<'_, B> {
         self.hear_consumer(stream, link)?;
         self.seat.line.ended.get().cloned().map_or(Ok(()), |why| Err(End::Closed(why.into())))?;
         self.cancel.get().cloned().map_or(Ok(()), Err)?;
-        if host.now() >= stream.looks_at {
-            if self.front.registry.draining().is_some() {
-                return Err(terminated("because this node is shutting down, or cut off from its peers"));
-            } else if host.now() - stream.heard_at > SILENCE {
+        if self.front.registry.draining().is_some() {
+            return Err(terminated("because this node is shutting down, or cut off from its peers"));
+        } else if host.now() >= stream.looks_at {
+            if host.now() - stream.heard_at > SILENCE {
                 return Err(terminated("due to replication timeout"));
             } else if host.now() - stream.spoke_at > IDLE_EVERY {
                 self.keep_alive(stream);

@@ -156,3 +156,33 @@ fn only_debezium_is_told_a_snapshot_and_that_is_past_every_transaction_of_the_fe
         }
     });
 }
+
+/// Its node begins to stop between two chunks, and Debezium reads one more before it finds that its stream has ended.
+fn read_a_chunk_at_a_stopping_node(is_killed: bool) {
+    on_the_first_of(2, 100 * SECOND, async |cluster| {
+        cluster.join(1).await;
+        let mut client = cluster.log_in_to(1, "shop").await.unwrap();
+        client.query(NAME).await.unwrap();
+        let mut other = cluster.log_in_to(1, "shop").await.unwrap();
+        let read = async {
+            cluster.sleep(3 * SECOND).await;
+            assert!(other.query("TABLE balance").await.is_err(), "others are sent away");
+            if is_killed {
+                cluster.kill(1);
+            }
+            client.query("BEGIN; TABLE balance").await.expect("the chunk is lost");
+        };
+        futures::join!(cluster.shut_down(1), read);
+    });
+}
+
+#[test]
+fn debezium_may_finish_its_chunk_while_its_node_stops() {
+    read_a_chunk_at_a_stopping_node(false);
+}
+
+#[test]
+#[should_panic(expected = "the chunk is lost")]
+fn known_bug_debeziums_chunk_fails_with_its_connection() {
+    read_a_chunk_at_a_stopping_node(true);
+}
