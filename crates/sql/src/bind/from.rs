@@ -648,7 +648,10 @@ impl Binder<'_> {
             // PostgreSQL makes the rows of a call among the outputs only as they are read.
             let was_output = alias.is_some_and(|alias| alias.name.value == "the set");
             let runs_whole = function.returns.is_set() && !was_output && self.must_run_to_its_end(function);
-            let pasted = match takes_turns || self.must_interpret(object, function, &arguments) {
+            let pasted = match takes_turns
+                || super::inline::takes_locks(function)
+                || self.must_interpret(object, function, &arguments)
+            {
                 true => None,
                 false => self.keeping_path(function, |it| {
                     it.inline_rows(object, function, arguments.clone(), &column)

@@ -178,7 +178,10 @@ impl Binder<'_> {
     /// Whether it can be bound a second time, as a part of WHERE, to no other effect.
     pub(super) fn is_repeatable(&self, expr: &Expr) -> bool {
         !self.may_have_effects(expr)
-            && !expr.has(|part| matches!(part, Met::Query(_)))
+            && !expr.has(|part| match part {
+                Met::Expr(Expr::Function(call)) => Call::of(call).is_ok_and(|it| it.is_keyword("grouping")),
+                other => matches!(other, Met::Query(_)),
+            })
             && !system::spans_rows(self.catalog, expr)
     }
 

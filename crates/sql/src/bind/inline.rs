@@ -68,7 +68,7 @@ fn is_surely_strict(query: &ast::Query, function: &Function) -> bool {
     !query.has(may_take_null) && function.parameters.iter().enumerate().all(is_used)
 }
 
-fn takes_locks(function: &Function) -> bool {
+pub(super) fn takes_locks(function: &Function) -> bool {
     let locks = |part: Met| matches!(part, Met::Query(query) if !query.locks.is_empty());
     function.volatility == 'v' && syntax::query(&function.query).is_ok_and(|query| query.has(locks))
 }
@@ -283,8 +283,6 @@ impl<'a> Binder<'a> {
             || (function.volatility != 'i' && search_path::has_users_schema(self.catalog, function))
             || (search_path::has_own_path(function) && !self.may_be_indexed(function) && self.may_ask_for_path(function))
             || self.calling.contains(&object.id)
-            // SQLite leaves out a subquery whose value is not used.
-            || takes_locks(function)
             || most_volatile(arguments).is_volatile()
     }
 
@@ -310,7 +308,12 @@ impl<'a> Binder<'a> {
             self.constants.found.truncate(outlines[1]);
             return self.interpreted_value(object, function, given);
         };
-        let value = self.asking_first(value, needs)?;
+        let mut value = self.asking_first(value, needs)?;
+        // SQLite would leave it out if its value is not used.
+        if takes_locks(function) {
+            value.volatility = value.volatility.max(Volatility::Volatile);
+            self.note(value.volatility);
+        }
         let only_calls = value.direct.as_ref().is_some_and(crate::plan::Direct::only_calls);
         let folded = match function.volatility {
             _ if value.volatility != Volatility::Immutable

@@ -101,6 +101,10 @@ DO $$ DECLARE r record; BEGIN SELECT * INTO r FROM bill_all(); END $$
 DELETE FROM charges RETURNING id
 ? SELECT bill_all() LIMIT 1
 DELETE FROM charges RETURNING id
+SELECT id, sum(paid) FROM (SELECT id, debit(id) AS paid FROM accounts) s GROUP BY id HAVING grouping(id) = 0
+CREATE FUNCTION hold(who int) RETURNS int LANGUAGE sql AS 'SELECT id FROM accounts WHERE id = who FOR UPDATE'
+SELECT hold(id) FROM owners ORDER BY id
+WITH held AS (SELECT hold(id) FROM accounts ORDER BY id) TABLE held
 
 ## A condition that goes into a view compares as it would outside (connected to it)
 CREATE EXTENSION citext; CREATE TABLE bills (id int PRIMARY KEY, total numeric, terms jsonb, payer citext, code char(4))

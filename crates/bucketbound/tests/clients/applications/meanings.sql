@@ -12,7 +12,8 @@ CREATE VIEW spread AS SELECT i.* FROM bills, unnest(items) i;
 CREATE VIEW tested AS SELECT flags = B'101' AS a, "current_date" < current_date AS b, "current_user" = current_user AS c FROM bills;
 CREATE VIEW listed AS SELECT k, e, e.value FROM bills, skeys(extra) k, jsonb_array_elements(tags) e;
 CREATE VIEW compared AS SELECT email = 'ann@x' AS t0, 'ann@x' <> email AS t1, email LIKE 'ann%' AS t2, email IN ('ann@x', 'b') AS t3, email NOT BETWEEN 'a' AND 'b' AS t4, email = ANY ('{ann@x}') AS t5, email IN (SELECT email FROM hidden) AS t6, email <> ALL (SELECT email FROM hidden) AS t7, email::text = 'ann@x' AS t8 FROM bills;
-CREATE VIEW written AS SELECT email = 'ann@x' AS t0, 'ann@x' <> email AS t1, email LIKE 'ann%' AS t2, email IN ('ann@x', 'b') AS t3, email NOT BETWEEN 'a' AND 'b' AS t4, email = ANY ('{ann@x}') AS t5, email IN (SELECT email FROM hidden) AS t6, email <> ALL (SELECT email FROM hidden) AS t7, email::text = 'ann@x' AS t8, extra -> 'a' AS a
+CREATE VIEW written AS SELECT email = 'ann@x' AS t0, 'ann@x' <> email AS t1, email LIKE 'ann%' AS t2, email IN ('ann@x', 'b') AS t3, email NOT BETWEEN 'a' AND 'b' AS t4, email = ANY ('{ann@x}') AS t5, email IN (SELECT email FROM hidden) AS t6, email <> ALL (SELECT email FROM hidden) AS t7, email::text = 'ann@x' AS t8, extra -> 'a' AS a,
+    extra IN ('a=>1', 'b=>2') AS b, email BETWEEN 'a' AND 'z'::text AS c
     FROM bills NATURAL JOIN orders;
 CREATE VIEW grouped AS SELECT bills.*, count(*) FROM bills NATURAL JOIN orders GROUP BY bills.id;
 CREATE VIEW open_orders AS SELECT * FROM orders WHERE (id, id) > (0, 0);

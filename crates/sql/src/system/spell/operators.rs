@@ -40,8 +40,7 @@ pub fn qualify_operators(style: Style, query: &mut ast::Query, sources: &[ViewSo
     (binder.view_sources, binder.types_by_address) = (sources, Some(Default::default()));
     let (Ok(_), Some(types)) = (binder.subquery(query), binder.types_by_address) else { return };
     let type_of = |expr: &Expr| types.get(&std::ptr::from_ref(expr).addr()).copied();
-    let schema_of = |expr: &Expr| {
-        let (left, name, right) = comparison(expr)?;
+    let taken_by = |expr: &Expr, (left, name, right): (&Expr, String, Option<&Expr>)| {
         let (left, is_quantified) = (type_of(left)?, matches!(expr, Expr::AnyOp { .. } | Expr::AllOp { .. }));
         let right = right.and_then(|it| {
             type_of(it).or_else(|| match it {
@@ -55,29 +54,38 @@ pub fn qualify_operators(style: Style, query: &mut ast::Query, sources: &[ViewSo
         };
         let qualified =
             Speller { style, columns: &|_| None, scope: None, depth: 0 }.type_name(taken, Typmod::NONE);
-        Some(qualified.rsplit_once('.')?.0.to_owned())
+        qualified.contains('.').then_some(qualified)
     };
     // A change moves the parts of the tree, so they are looked up first, in the order in which they will be met.
-    let mut schemas = Vec::new();
+    let mut taken = Vec::new();
     query.has(|part| {
         if let Met::ExprEnd(expr) = part {
-            schemas.push(schema_of(expr));
+            let upper = match expr {
+                Expr::Between { expr: left, high, .. } => taken_by(expr, (left, "<=".into(), Some(high))),
+                _ => None,
+            };
+            taken.push([comparison(expr).and_then(|it| taken_by(expr, it)), upper]);
         }
         false
     });
-    let mut schemas = schemas.into_iter();
+    let mut taken = taken.into_iter();
     query.edit(|part| {
         if let Edit::ExprEnd(expr) = part
-            && let Some(schema) = schemas.next().flatten()
+            && let Some(types) = taken.next().filter(|it| it.iter().any(Option::is_some))
         {
             let written = std::mem::replace(expr, Expr::value(ast::Value::Null));
-            *expr = Expr::Nested(qualified(written, &schema).into());
+            *expr = Expr::Nested(qualified(written, &types).into());
         }
     });
 }
 
-fn qualified(written: Expr, schema: &str) -> Expr {
-    let operator = |name: &str| BinaryOperator::PGCustomBinaryOperator(vec![schema.into(), name.into()]);
+/// `first` and `upper` are the qualified names of the types that its operators take, where those are an extension's.
+fn qualified(written: Expr, [first, upper]: &[Option<String>; 2]) -> Expr {
+    let operator_of = |ty: &Option<String>, name: &str| {
+        let schema = ty.as_ref().and_then(|it| it.rsplit_once('.')).map_or("pg_catalog", |it| it.0);
+        BinaryOperator::PGCustomBinaryOperator(vec![schema.into(), name.into()])
+    };
+    let operator = |name: &str| operator_of(first, name);
     let nested = |expr: Box<Expr>| Box::new(Expr::Nested(expr));
     let infix = |left, op, right| Expr::BinaryOp { left: nested(left), op, right: nested(right) };
     let any = |left, name: &str, right| Expr::AnyOp {
@@ -99,8 +107,8 @@ fn qualified(written: Expr, schema: &str) -> Expr {
         Expr::Like { negated, expr, pattern, .. } => not_if(negated, infix(expr, operator("~~"), pattern)),
         Expr::Between { expr, negated, low, high } => {
             account::charge(expr.to_string().len());
-            let [above, below] =
-                [(">=", low), ("<=", high)].map(|(name, end)| infix(expr.clone(), operator(name), end));
+            let [above, below] = [(operator(">="), low), (operator_of(upper, "<="), high)]
+                .map(|(op, end)| infix(expr.clone(), op, end));
             not_if(negated, infix(above.into(), BinaryOperator::And, below.into()))
         }
         Expr::In { expr, target: InTarget::Subquery(query), negated, .. } => {
@@ -108,8 +116,8 @@ fn qualified(written: Expr, schema: &str) -> Expr {
         }
         Expr::In { expr, target: InTarget::List(ref list), negated, .. }
             if let members = Vec::from_iter(list.iter().map(Expr::to_string)).join(", ")
-                && let Ok(array) =
-                    crate::syntax::expression(&format!("ARRAY[{members}]::{schema}.citext[]")) =>
+                && let Some(ty) = first
+                && let Ok(array) = crate::syntax::expression(&format!("ARRAY[{members}]::{ty}[]")) =>
         {
             not_if(negated, any(expr, "=", array.into()))
         }
