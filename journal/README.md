@@ -196,7 +196,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
 | committing | [Locks missed rows, and waits for them failed](bug-locks-missed-rows-and-waits-failed.md) | open |
 | committing | [Readers that write elsewhere halve a writer's commits](bug-readers-halve-a-writers-commits.md) | open |
-| committing | [Two single objects still stop databases that could do without them](bug-two-single-objects-still-stop-databases.md) | open |
 | ownership | [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md) | open |
 | failover | [A part of the bucket answers nobody](bug-a-part-of-the-bucket-answers-nobody.md) | open |
 | failover | [Healthy nodes are replaced, and storms only count it](bug-healthy-nodes-are-replaced.md) | open |
@@ -217,7 +216,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
 | security | [The audit log lost lines if a node died, or nobody read it](bug-the-audit-log-lost-lines.md) | open |
-| operations | [Small faults of the tools and connectors](bug-small-faults-of-the-tools-and-connectors.md) | open |
 
 ## Fixed bugs
 
@@ -258,6 +256,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [Stricter locks refused four kinds of transaction](bug-stricter-locks-refuse-four-transactions.md) | fixed |
 | committing | [A transaction with the last serial never expired](bug-the-last-serial-never-expired.md) | fixed |
 | committing | [Two fixes brought needless errors](bug-three-needless-errors-of-locks-and-import.md) | fixed |
+| committing | [Two single objects stopped databases that could do without them](bug-two-single-objects-still-stop-databases.md) | fixed |
 | ownership | [A damaged batch or segment of a dead node kept all its databases out](bug-a-damaged-batch-stopped-every-database.md) | fixed |
 | ownership | [A drain paused databases for over 2 s](bug-a-drain-paused-databases-for-too-long.md) | fixed |
 | ownership | [A gateway waits for a database's last owner](bug-a-gateway-waits-for-the-last-owner.md) | fixed |
@@ -321,6 +320,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [One lost object silently undid commits, though another showed the loss](bug-a-lost-object-gives-old-rows.md) | fixed |
 | storage | [One lost pin let a template delete its copy's pages](bug-a-lost-pin-deleted-a-copys-pages.md) | fixed |
 | storage | [A pin outlived its manifest, and a drop lost its stand-in](bug-a-pin-and-a-drop-met-bad-timing.md) | fixed |
+| storage | [An idle copy from before the upgrade never got its second pin](bug-an-idle-copy-never-got-its-second-pin.md) | fixed |
 | storage | [Cold transactions together held any amount of pages](bug-cold-transactions-hold-too-much.md) | fixed |
 | storage | [After DROP and CREATE of one name, `verify` condemned a sound bucket](bug-dropped-pages-counted-as-live.md) | fixed |
 | storage | [A lone COPY ran out of memory before it was large enough to be set aside](bug-lone-copy-outgrew-a-small-node.md) | fixed |
@@ -585,6 +585,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [A grant on a column stopped an import's cutover](bug-a-grant-on-a-column-stopped-an-import.md) | fixed |
 | operations | [A hung cache disk kept a node from starting](bug-a-hung-disk-kept-a-node-from-starting.md) | fixed |
 | operations | [`migrate` could build a large index and leave no line in the ledger](bug-a-large-migration-left-no-line.md) | fixed |
+| operations | [A node claimed a backup, and then refused it](bug-a-node-claimed-a-backup-and-then-refused-it.md) | fixed |
 | operations | [A remark in a Down half began an Up half](bug-a-remark-in-a-down-half-began-an-up-half.md) | fixed |
 | operations | [An exported partitioned table was empty](bug-an-exported-partitioned-table-was-empty.md) | fixed |
 | operations | [The billing example reported "insufficient funds" for an invoice that was then paid](bug-billing-example-forgets-a-doubt.md) | fixed |
@@ -606,6 +607,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [Nodes of 0.1.0 and later ones stopped each other](bug-nodes-of-two-builds-stopped-each-other.md) | fixed |
 | operations | [`migrate` and `query` did not wait for a cluster that was away when they started](bug-patience-began-after-the-first-login.md) | fixed |
 | operations | [`query` read another table than the statement meant in its database](bug-query-reads-another-table.md) | fixed |
+| operations | [A new cluster key ended backups to the old target](bug-small-faults-of-the-tools-and-connectors.md) | fixed |
 | operations | [pg_stat_statements dropped most calls](bug-statement-counts-were-short.md) | fixed |
 | operations | [`export` left out acknowledged commits or never ended, and `verify` refused a copy](bug-tools-mistake-a-running-cluster.md) | fixed |
 | operations | [Two copies of `migrate` ran a `CONCURRENTLY` file twice](bug-two-migrates-built-an-index-twice.md) | fixed |

@@ -6,11 +6,11 @@ Kind: bug. Area: storage. Status: fixed.
 
 **Cause.** The pin was the only thing on the template's side that spoke of the copy.
 
-**Fix.** From format 13 a pin has a twin under the next key, and the template heeds either. Each expiry of the copy puts a missing one back, which also gives older copies their twins.
+**Fix.** From format 13 a pin has a twin under the next key, and the template heeds either. Each expiry of the copy puts a missing one back.
 With both missing it stores nothing, since it may be a deposed owner whose successor has let go.
 
 To put the pin back from its receipt alone would have been a race with the template's expiry, which a closed copy would mostly lose.
 
-**Cost.** One more PUT for a copy, sent beside the first, and two GETs in each expiry of a copy that still shares pages.
+**Cost.** One more PUT for a copy, sent beside the first, and a LIST in each expiry of a copy that still shares pages.
 
 **Tests.** `a_copy_keeps_its_pages_though_its_pins_are_lost_one_by_one`, the mistakes `pin-has-no-twin` and `lone-pin-stays-alone`, and `models/lost_pins.py`.

@@ -1,7 +1,7 @@
 //! `backup`: one moment of a running cluster, copied to another bucket. [`node::Backup`] says how.
 
 use anyhow::{Context, ensure};
-use bucket::{Class, FORMAT_KEY};
+use bucket::{Class, FORMAT_KEY, envelope};
 use host::Host;
 use node::{Backup, BackupError, BackupReport, ClusterKey, Source, Target};
 use pages::Scrutiny;
@@ -10,6 +10,7 @@ use values::Zone;
 
 use crate::{
     aws::Elsewhere,
+    identity::Identity,
     location::{Location, visitor},
     progress,
 };
@@ -43,7 +44,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     // For a copy of a bucket, the original's nodes would say what the original holds.
     visitor.serving().await.ok_or(BackupError::NoNodes)?;
     let source = Source::new(&host, &from, visitor);
-    let target = open_target(&host, &location.beside(&to, elsewhere), &ClusterKey::read(&from).await?).await;
+    let identity = Identity::number(&location, &from, &ClusterKey::read(&from).await?).await;
+    let target = open_target(&host, &location.beside(&to, elsewhere), identity).await;
     let target = target.with_context(|| format!("refusing {to}"))?;
 
     let (bar, began) = (progress::bar("Copying databases", "pos", 0), host.now());
@@ -90,12 +92,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// It gets a key of its own, so nodes that serve it cannot pass for the source's.
-async fn open_target(host: &Host, location: &Location, source: &ClusterKey) -> anyhow::Result<Target> {
+async fn open_target(host: &Host, location: &Location, source: u64) -> anyhow::Result<Target> {
     let bucket = location.open(host)?.for_class(Class::Bulk);
     location.reach(host, &bucket, bucket.get(FORMAT_KEY)).await?;
     location.probe(host, &bucket).await?;
     let target = Target::new(host, &bucket);
-    target.reserve(source.fingerprint()).await?;
+    target.reserve(source).await?;
+    if bucket.get(FORMAT_KEY).await.is_some_and(|found| !envelope::is_intact(&found)) {
+        eprintln!("The target's {FORMAT_KEY} was damaged, and is stored again.");
+        bucket.delete(vec![FORMAT_KEY.into()]).await;
+    }
     bucket.raise_format(bucket::format::active()).await.map_err(anyhow::Error::msg)?;
     if let Err(damage) = ClusterKey::adopt(&bucket).await {
         eprintln!("The target gets a new key, since no node has used this one: {damage}");

@@ -41,6 +41,11 @@ impl Location {
         Self { bucket: bucket.into(), bucket_servers, elsewhere, ..*self }
     }
 
+    /// The bucket's name and the prefix. The endpoint is left out, since each node may have its own.
+    pub fn place(&self) -> &str {
+        self.bucket.trim_end_matches('/')
+    }
+
     fn store(&self) -> anyhow::Result<Arc<Striped<S3Store>>> {
         Ok(Arc::new(Striped::new(self.servers()?)))
     }

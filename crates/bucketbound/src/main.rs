@@ -19,6 +19,7 @@ mod demo;
 mod dev;
 mod export;
 mod http;
+mod identity;
 mod import;
 mod location;
 mod logging;

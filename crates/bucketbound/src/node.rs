@@ -14,7 +14,9 @@ use node::{ClusterKey, Config, Node, NodeId, SecureNetwork, Target, Tuning, unti
 use protocol::keys;
 use tokio::net::TcpListener;
 
-use crate::{allocator, audit::Keeper, certificate, http, location::Location, process::stop_signal};
+use crate::{
+    allocator, audit::Keeper, certificate, http, identity::Identity, location::Location, process::stop_signal,
+};
 
 /// A killed process keeps its ports until the kernel has freed its memory, which can take seconds.
 const PORT_PATIENCE: Duration = Duration::from_secs(5);
@@ -233,12 +235,12 @@ impl Args {
 async fn adopt(host: &Host, location: &Location, bucket: &Bucket) -> anyhow::Result<ClusterKey> {
     location.probe(host, bucket).await?;
     tokio::join!(refuse_a_lost_key(host, bucket), protocol::await_conversion_allowed(host, bucket)).0?;
-    let target = Target::new(host, bucket);
-    let (format, key, backup) =
-        tokio::join!(bucket.adopt_format(), ClusterKey::adopt(bucket), target.prepare_to_serve());
+    let (format, key) = tokio::join!(bucket.adopt_format(), ClusterKey::adopt(bucket));
     format.map_err(anyhow::Error::msg)?;
-    backup?;
-    Ok(key?)
+    // Every refusal comes first, since no backup can mend a target once we have claimed it.
+    let (key, target) = (key?, Target::new(host, bucket));
+    tokio::join!(target.prepare_to_serve(), Identity::keep(location, bucket, &key)).0?;
+    Ok(key)
 }
 
 /// With a new key, we and the nodes that are running would refuse each other. If none is, a new one does no harm.

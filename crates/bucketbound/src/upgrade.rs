@@ -4,11 +4,16 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use bucket::{Bucket, format};
+use futures::future::join_all;
 use host::{Host, TICK};
-use protocol::upgrade::{self, Unsealed};
+use node::ClusterKey;
+use protocol::{
+    keys,
+    upgrade::{self, Unsealed},
+};
 use serde_json::json;
 
-use crate::location::Location;
+use crate::{identity::Identity, location::Location};
 
 /// For the nodes to seal one that they have given up, and as long again for the bucket.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -31,6 +36,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let work = async {
         if args.finish {
             finish(&host, &bucket).await?;
+            complete(&args.location, &bucket).await?;
         }
         let (active, mut nodes) = (active(&bucket).await?, upgrade::unsealed(&bucket).await);
         nodes.sort_by(|one, other| one.address.cmp(&other.address));
@@ -41,7 +47,15 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         Ok(())
     };
-    host.timeout(2 * PATIENCE, work).await.context("the bucket does not answer")?
+    host.timeout(2 * PATIENCE, work).await.context("the bucket does not answer in time, so run this again")?
+}
+
+/// Stores what a cluster that had begun in this format would have. Nodes would too, but only in time.
+async fn complete(location: &Location, bucket: &Bucket) -> anyhow::Result<()> {
+    let mend = async |folder: String| pages::mend_pins(bucket, &keys::pins_beside(&folder)).await;
+    join_all(keys::group_folders().map(mend)).await;
+    Identity::keep(location, bucket, &ClusterKey::read(bucket).await?).await;
+    Ok(())
 }
 
 async fn active(bucket: &Bucket) -> anyhow::Result<u8> {

@@ -22,6 +22,7 @@ use tokio::sync::Semaphore;
 
 use crate::{
     export::unwrap_page_error,
+    identity::Identity,
     location::{Location, visitor},
     progress,
 };
@@ -190,6 +191,7 @@ impl ObjectChecker {
         match key.as_str() {
             FORMAT_KEY => Ok(true),
             ClusterKey::OBJECT => ClusterKey::decode(&body).map(|_| true),
+            Identity::OBJECT => Identity::decode(&body).map(|_| true),
             _ => Ok(Target::check_object(key, &body)?
                 || pages::check_object(key, &body)?
                 || self.audit.lock().show(key, &body)?),

@@ -88,7 +88,8 @@ impl Expiry {
         if let Ok(root) = self.newest.root().await
             && let Some(pin) = &root.pin
         {
-            self.newest.shelf.store.mend_pin(&self.newest.shelf.prefix, pin).await;
+            let Shelf { store, prefix, .. } = &*self.newest.shelf;
+            pin::mend_pins(&store.background(), &pin.key(prefix)).await;
         }
     }
 

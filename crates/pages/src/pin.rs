@@ -19,9 +19,11 @@
 //! A repeated PUT can also bring a pin back after its receipt has gone. The lender cannot tell that from a lost receipt,
 //! so it deletes no pin on what is still there. It puts the receipt back, and has the fork look again.
 
-use bucket::{Class, KEYS_PER_REQUEST};
+use std::collections::BTreeSet;
+
+use bucket::{Bucket, Class, KEYS_PER_REQUEST};
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -32,6 +34,7 @@ use crate::{
 
 /// How many pins on one thing a lender looks at for one with a receipt. Nearly always the first has it.
 const DOUBTED_AT_ONCE: usize = 16;
+const MENDED_AT_ONCE: usize = 256;
 const TWIN: &str = ".copy";
 /// What a receipt holds that a lender has put back. The fork may not know of it.
 const RESTORED: Bytes = Bytes::from_static(b"restored");
@@ -144,21 +147,23 @@ pub fn pin_of_receipt(key: &str) -> Option<String> {
     })
 }
 
+/// Gives each lone pin under `prefix` its twin, which the bucket has lost or format 12 did not store. Anyone may: if its
+/// fork has let go meanwhile, that is the same as a repeated PUT.
+pub async fn mend_pins(bucket: &Bucket, prefix: &str) {
+    let found = BTreeSet::from_iter(bucket.list(prefix, None).await.into_iter().map(|it| it.key));
+    let is_pin = |key: &&str| last_part(key).and_then(|it| manifest::parse_numbers::<3>(it.1)).is_some();
+    let pins = found.iter().map(|key| key.strip_suffix(TWIN).unwrap_or(key)).filter(is_pin);
+    let missing = Vec::from_iter(pins.flat_map(|pin| with_twin(pin.into())).filter(|it| !found.contains(it)));
+    let put = |key: String| async move { bucket.put(&key, Bytes::new()).await };
+    stream::iter(missing).for_each_concurrent(MENDED_AT_ONCE, put).await;
+}
+
 impl PageStore {
     /// Nothing is pinned before `traced` has ended, by when someone is sure to look for the receipt.
     pub async fn create_pin(&self, fork: &str, pin: &Pin, traced: impl Future) {
         let (bucket, receipt) = (self.bucket.for_task(Class::Read), pin.receipt(fork));
         futures::join!(bucket.put(&receipt, Bytes::new()), traced);
         join_all(with_twin(pin.key(fork)).iter().map(|key| bucket.put(key, Bytes::new()))).await;
-    }
-
-    /// Gives a lone pin its twin, which the bucket has lost or format 12 did not store. With neither, a successor may have let go.
-    pub(crate) async fn mend_pin(&self, fork: &str, pin: &Pin) {
-        let (bucket, keys) = (self.background(), with_twin(pin.key(fork)));
-        let found = join_all(keys.iter().map(|key| bucket.get(key))).await;
-        if let ([None, Some(_)], [missing, _]) | ([Some(_), None], [_, missing]) = (&found[..], &keys[..]) {
-            bucket.put(missing, Bytes::new()).await;
-        }
     }
 
     /// For a fork that was never logged. Expiry would do the same, but only once the name has a history.

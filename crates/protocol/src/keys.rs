@@ -5,6 +5,7 @@
 //!
 //! ```text
 //! cluster/format, cluster/key           written by the first node
+//! cluster/identity                      what backups know the cluster by
 //! cluster/retention/<number>            how much of the past is kept; newest first
 //! cluster/revocation/<generation>       the roles had lost some right by this generation; only the last is kept
 //! cluster/backup..., <hash>/backup/...   only in a bucket that backups have gone to
@@ -340,6 +341,11 @@ pub(crate) fn former_lease_folders() -> impl Iterator<Item = String> {
 /// The prefixes of the batches and the segments whose hash is that of one of [`group_folders`].
 pub(crate) fn logs_beside(folder: &str) -> [String; 2] {
     ["/log/", "/segment/"].map(|kind| folder.replace("/lease/", kind))
+}
+
+/// The prefix of the pins that have the same hash as a folder of groups.
+pub fn pins_beside(folder: &str) -> String {
+    folder.replace("/lease/", "/pins/")
 }
 
 /// The shard that a key under its [folder](shard) belongs to.

@@ -258,9 +258,11 @@ async fn balance(cluster: &Cluster, name: &str) -> String {
     ask(cluster, &format!("SELECT cents FROM {name}.balance")).await
 }
 
-/// Loses the object before a term's `last`, which lists the same payments.
-fn lose_the_other_copy(cluster: &Cluster, last: &str) {
-    assert!(cluster.bucket.lose(&beside(last, -1)));
+/// Loses the object before a term's `last`, which lists the same payments. Returns its key, which is the one that logs speak of.
+fn lose_the_other_copy(cluster: &Cluster, last: &str) -> String {
+    let other = beside(last, -1);
+    assert!(cluster.bucket.lose(&other));
+    other
 }
 
 /// The key of a nearby position in the same log.
@@ -293,22 +295,21 @@ fn a_lost_last_decision_is_named_if_another_log_has_heard_of_it() {
         // Or the node would know of the commit from recovering this log first.
         let sealing = cluster.traps.stall(Point::before(Verb::Create, log));
         cluster.kill(1);
-        lose_the_other_copy(cluster, &decision);
+        let named = lose_the_other_copy(cluster, &decision);
         restart_without(cluster, &decision).await;
         drop(compaction);
-        assert!(balance(cluster, &payee).await.contains(&decision));
+        assert!(balance(cluster, &payee).await.contains(&named));
         drop(sealing);
         assert_eq!(balance(cluster, &payer).await, "70");
 
-        put_back(cluster, &decision, &whole);
+        put_back(cluster, &named, &whole);
         cluster.sleep(5 * SECOND).await;
         assert_eq!(balance(cluster, &payee).await, "130");
     });
 }
 
 #[test]
-#[should_panic(expected = "/decision/")]
-fn known_bug_a_lost_last_decision_stops_a_payment_in_flight() {
+fn a_lost_last_decision_stops_no_database_with_a_payment_in_flight() {
     without_snapshots(async |cluster| {
         let pay = "UPDATE shop.balance SET cents = cents - 1; UPDATE mill.balance SET cents = cents + 1";
         assert_eq!(ask(cluster, pay).await, "");
@@ -322,7 +323,32 @@ fn known_bug_a_lost_last_decision_stops_a_payment_in_flight() {
         cluster.bucket.restore(&without_next);
         restart_without(cluster, &cluster.bucket.keys("/decision/").pop().unwrap()).await;
         cluster.sleep(30 * SECOND).await;
-        assert_eq!(balance(cluster, "shop").await, "99");
+        assert_eq!([balance(cluster, "shop").await, balance(cluster, "mill").await], ["99", "101"]);
+    });
+}
+
+/// Two positions are stored. Were the second lost, the seals would end one position sooner.
+#[test]
+fn a_sequencer_stays_within_the_seals_that_would_follow_the_loss_of_its_last_decision() {
+    without_snapshots(async |cluster| {
+        let (process, me) = (cluster.executor.start_process(0), IncarnationId(1));
+        let bucket = Bucket::new(process.host(), cluster.bucket.store(0, &process));
+        let sequencer =
+            Sequencer::new(&process.host(), &bucket, me, &Tuning::default(), Box::new(|_, _, _| {}));
+        let term = sequencer.open_term(0).unwrap();
+        let propose = async |serial| {
+            let txn = TxnId { term, coordinator: me, serial };
+            sequencer.propose(Proposal { txn, depends_on: Vec::new(), logs: Vec::new() });
+            cluster.sleep(SECOND).await;
+        };
+        propose(1).await;
+        let stored = cluster.bucket.keys("/decision/");
+        let sealed = (1..=16).map(|ahead| beside(&stored[stored.len() - 2], ahead));
+        let slow = Vec::from_iter(sealed.map(|key| cluster.traps.stall(Point::before(Verb::Create, key))));
+        propose(2).await;
+        slow[15].sprung().await;
+        cluster.sleep(10 * SECOND).await;
+        assert_eq!(cluster.bucket.keys("/decision/"), stored);
     });
 }
 
@@ -348,11 +374,11 @@ fn a_lost_last_decision_is_named_if_the_recovery_of_another_log_has_heard_of_it(
         silent.retain(|key, _| is_sequencers(key));
         content.extend(silent);
         cluster.bucket.restore(&content);
-        lose_the_other_copy(cluster, &decision);
+        let named = lose_the_other_copy(cluster, &decision);
         restart_without(cluster, &decision).await;
         assert_eq!(balance(cluster, &names[1 - sequencer]).await, ["130", "70"][sequencer]);
         let heard = balance(cluster, &names[sequencer]).await;
-        assert!(heard.contains(&decision), "{heard}");
+        assert!(heard.contains(&named), "{heard}");
     });
 }
 
@@ -398,6 +424,36 @@ fn no_write_is_acknowledged_while_one_object_alone_holds_it() {
             restart(cluster).await;
             assert_eq!(balance(cluster, "shop").await, if heard.is_some() { "70" } else { "100" });
             assert_eq!(balance(cluster, "mill").await, "100");
+        });
+    }
+}
+
+/// The mark that says where its copies begin never lands, and nor does the copy of its last batch, which may be its first.
+#[test]
+fn a_damaged_batch_stops_nobody_though_its_logs_mark_is_late() {
+    for (is_first, cents) in [(false, "70"), (true, "100")] {
+        without_snapshots(async |cluster| {
+            let earlier = cluster.status(0).unwrap().incarnation.to_string();
+            let stall = |verb, part| cluster.traps.stall(Point::before(verb, part));
+            let mut never = vec![stall(Verb::Put, "/milestone/")];
+            if !is_first {
+                restart(cluster).await;
+                withdraw(cluster).await;
+                cluster.sleep(10 * SECOND).await;
+            }
+            never.push(stall(Verb::Create, ".copy"));
+            let write = async {
+                if is_first {
+                    restart(cluster).await;
+                }
+                ask(cluster, BALANCE).await
+            };
+            assert_eq!(cluster.world.timeout(3 * SECOND, write).await, None);
+            crash(cluster, never).await;
+            let last = batches(cluster, "/log/").into_iter().rfind(|key| !key.contains(&earlier));
+            last.inspect(|key| cluster.bucket.plant(key));
+            restart(cluster).await;
+            assert_eq!([balance(cluster, "shop").await, balance(cluster, "mill").await], [cents, "100"]);
         });
     }
 }
@@ -570,9 +626,7 @@ fn lose_a_decision_that_a_living_voter_has_heard_of(is_out_of_reach: bool) {
             let points = cluster.traps.stall(Point::before(Verb::Create, "/truncation/").by(1 - sequencer));
             cluster.kill(sequencer);
             cluster.bucket.lose(&decision);
-            if !is_out_of_reach {
-                lose_the_other_copy(cluster, &decision);
-            }
+            let decision = if is_out_of_reach { decision } else { lose_the_other_copy(cluster, &decision) };
             drop(compaction);
             cluster.sleep(SECOND / 2).await;
             if is_out_of_reach {

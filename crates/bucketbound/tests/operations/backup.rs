@@ -273,15 +273,39 @@ async fn a_backup_mends_its_targets_key_and_earlier_records() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "before its key was changed")]
-async fn known_bug_a_new_cluster_key_ends_backups_to_the_old_target() {
-    let dir = tempfile::tempdir().unwrap();
-    let source = Cluster::start(without_latency(dir.path(), 1)).await.unwrap();
-    back_up(&source).await.unwrap();
+async fn a_node_that_refuses_a_damaged_target_leaves_it_for_the_next_backup_to_mend() -> Result<()> {
+    let (dir, restored_dir) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let source = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let target = target_of(&source, restored_dir.path()).await?;
+    insist(&mut connect(&source, 0).await?, "CREATE TABLE t AS SELECT 1999 AS cents").await?;
+    back_up(&source).await?;
+    for key in ["cluster/format", "cluster/key"] {
+        bucket_of(&target)?.put(key, "damaged".into()).await;
+        assert!(complaint(&target, &["node"]).await?.contains(key));
+        back_up(&source).await?;
+    }
+    target.add_node(NodeOptions::default()).await?;
+    assert_eq!(ask(&mut connect(&target, 0).await?, "SELECT cents FROM t").await, "1999");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backups_go_on_after_a_new_cluster_key_but_not_from_a_copy_of_the_bucket_that_has_one() -> Result<()>
+{
+    let (dir, copy_dir) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let source = Cluster::start(without_latency(dir.path(), 1)).await?;
+    back_up(&source).await?;
     source.node(0).kill().await;
-    let bucket = Bucket::new(Host::real(), Arc::new(source.store().unwrap()));
-    bucket.delete(vec!["cluster/key".into()]).await;
-    source.node(0).restart(Cache::Empty).await.unwrap();
-    let output = command(&source, &["backup", "--to", TARGET]).await.unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let storage =
+        Storage::External { url: "s3://bucketbound/copy".into(), variables: source.variables("copy") };
+    let copy = Cluster::start(Options { storage, ..options(copy_dir.path(), 0, &[]) }).await?;
+    let (from, to) = (bucket_of(&source)?, bucket_of(&copy)?);
+    from.delete(vec!["cluster/key".into()]).await;
+    for object in from.list("", None).await {
+        to.put(&object.key, from.get(&object.key).await.unwrap()).await;
+    }
+    let start_copy = async { copy.add_node(NodeOptions::default()).await?.ready().await };
+    futures::try_join!(async { source.node(0).restart(Cache::Empty).await }, start_copy)?;
+    assert!(complaint(&copy, &["backup", "--to", TARGET]).await?.contains("another cluster"));
+    back_up(&source).await.map(drop)
 }

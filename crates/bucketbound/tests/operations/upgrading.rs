@@ -114,3 +114,17 @@ async fn an_older_node_stops_at_the_bar() -> Result<()> {
     assert_eq!(log_of(&cluster, 0)?.matches("accepting clients").count(), 1);
     Ok(())
 }
+
+#[tokio::test]
+async fn finishing_an_upgrade_gives_each_pin_its_twin() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let sql = &mut connect(&cluster, 0).await?;
+    create_large(sql, "shop").await?;
+    insist(sql, "CREATE DATABASE archive TEMPLATE shop").await?;
+    let pins = stored_keys(&cluster, "/pins/").await?;
+    bucket_of(&cluster)?.delete(vec![pins[1].clone()]).await;
+    printed(&cluster, &["upgrade", "--finish"]).await?;
+    assert_eq!(stored_keys(&cluster, "/pins/").await?, pins);
+    Ok(())
+}

@@ -5,7 +5,7 @@
 //! slowly through the groups, and claims those that hash to it.
 //!
 //! A dead node's PUT may land after all that. So the walk is repeated, ever more rarely, and it also looks for what has
-//! landed in a log since that was collected.
+//! landed in a log since that was collected. It gives lone pins their twins too, since nothing else looks at an idle copy.
 
 use std::{sync::Arc, time::Duration};
 
@@ -57,7 +57,8 @@ impl UnownedGroups {
         loop {
             self.host.sleep(REST).await;
             let roster = self.members.roster();
-            let membership = Some((roster.changed_at, Vec::from_iter(roster.live.keys().copied())));
+            let live = Vec::from_iter(roster.live.keys().copied());
+            let membership = Some((roster.changed_at, live, bucket::format::active()));
             if (walked != membership || self.host.now() >= repeat_at) && self.walk().await {
                 repeats = if walked == membership { repeats + 1 } else { 0 };
                 repeat_at = self.host.now() + gap_before_look(self.shared.retention.known().period, repeats);
@@ -77,19 +78,21 @@ impl UnownedGroups {
             let walk = (self.shared.retention.known().period / 4).clamp(SHORTEST_WALK, LONGEST_WALK);
             let pace = self.host.sleep(walk / count as u32);
             let groups = protocol::groups_in(&self.bucket, folder.clone());
-            let (groups, (), ()) = tokio::join!(biased; groups, self.sweep_logs(&folder), pace);
+            let (groups, (), ()) = tokio::join!(biased; groups, self.sweep(&folder), pace);
             let ours = groups.into_keys().filter(|&group| self.shards.expect_route(group, false).is_ok());
             is_complete &= !join_all(ours.map(|group| self.claim(group))).await.contains(&false);
         }
         is_complete
     }
 
-    /// Each folder's logs are for one node.
-    async fn sweep_logs(&self, folder: &str) {
+    /// Each folder's logs and pins are for one node.
+    async fn sweep(&self, folder: &str) {
         let roster = self.members.roster();
         if roster.home(&ShardId(folder.into()), |_| true) == Some(self.me) {
             let is_listed = |node| roster.live.contains_key(&node) || roster.gone.contains(&node);
-            self.recovery.logs.collect_again(folder, is_listed).await;
+            let (logs, pins) =
+                (self.recovery.logs.collect_again(folder, is_listed), keys::pins_beside(folder));
+            tokio::join!(biased; logs, pages::mend_pins(&self.bucket, &pins));
         }
     }
 

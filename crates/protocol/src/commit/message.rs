@@ -30,7 +30,7 @@ pub struct DecisionQuery {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct DecisionReport {
     pub decided: Vec<(TxnId, Decision)>,
-    /// The position after the last that the term has stored.
+    /// The position after the last but one that the term has stored, so that it stays true if an object is lost.
     pub stored_below: Position,
     /// If the term has ended, the asker must seal it to decide the rest.
     pub has_ended: bool,

@@ -4,7 +4,8 @@
 //! can abort a transaction just by remembering never to list it, with no write to the bucket.
 //!
 //! It tells of a commit only once two stored objects list it. If the bucket lost the only one, whoever sealed the term
-//! would abort a payment that another voter had heard of and kept.
+//! would abort a payment that another voter had heard of and kept. For the same reason its last stored object counts
+//! neither in how far it says that the term is stored, nor in how far ahead it writes.
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
@@ -104,7 +105,7 @@ impl Sequencer {
             return DecisionReport { decided: Vec::new(), stored_below: Position(0), has_ended: true };
         };
         let (decided, has_ended) = writer.decide(query);
-        let stored_below = writer.state.lock().stored_below;
+        let stored_below = writer.state.lock().stored_twice_below;
         DecisionReport { decided, stored_below, has_ended }
     }
 
@@ -169,6 +170,10 @@ struct State {
 }
 
 impl State {
+    fn is_in_window(&self) -> bool {
+        self.next.0 < self.stored_twice_below.0 + WINDOW
+    }
+
     /// Lists a proposal if all that it depends on is listed, and then does the same for the proposals that were
     /// waiting for it. That fixes its place in the order. It commits only in [`TermWriter::stored`].
     fn list(&mut self, proposal: Proposal, now: Instant) {
@@ -253,7 +258,7 @@ impl TermWriter {
     fn propose(&self, proposal: Proposal) {
         let (now, txn, mut state) = (self.context.host.now(), proposal.txn, self.state.lock());
         if state.has_ended {
-            let (decision, end) = (state.decide(txn, true), state.stored_below);
+            let (decision, end) = (state.decide(txn, true), state.stored_twice_below);
             drop(state);
             return decision.into_iter().for_each(|decision| (self.context.announce)(txn, decision, end));
         }
@@ -286,8 +291,7 @@ impl TermWriter {
                 if state.has_ended {
                     return;
                 }
-                let in_window = state.next.0 < state.stored_below.0 + WINDOW;
-                state.unstored.back().filter(|_| in_window).map(|last| match state.sent_at {
+                state.unstored.back().filter(|_| state.is_in_window()).map(|last| match state.sent_at {
                     // Its second copy is due. Under load that goes with the next transactions, and otherwise at once.
                     Some(sent_at) if last.first_position.next() == state.next => {
                         let is_alone = last.first_position <= state.stored_below;
@@ -313,7 +317,7 @@ impl TermWriter {
     fn send(self: &Arc<Self>, now: Instant) {
         let mut state = self.state.lock();
         let position = state.next;
-        assert!(position.0 < state.stored_below.0 + WINDOW, "a write this far ahead could pass the seals");
+        assert!(state.is_in_window(), "a write this far ahead could pass the seals");
         (state.next, state.sent_at) = (position.next(), Some(now));
         let (writer, body) = (self.clone(), log::encode(self.term, position, &state.listed));
         self.context.host.duty(async move {
@@ -342,7 +346,7 @@ impl TermWriter {
             committed.push(txn);
         }
         drop(state);
-        committed.into_iter().for_each(|txn| (self.context.announce)(txn, Decision::Commit, end));
+        committed.into_iter().for_each(|txn| (self.context.announce)(txn, Decision::Commit, twice_below));
         self.work.notify_one();
         self.grew.notify_one();
     }

@@ -67,13 +67,16 @@ impl<'a> Listing<'a> {
     pub async fn peek(&self, position: Position) -> Option<Parcel> {
         for (key, size) in self.keys(position) {
             if let Some(size) = size
-                && let Some(body) = self.bucket.get_sized(&key, size).await
-                && let Ok(Some(parcel)) = Parcel::decode(&key, &body)
+                && let Some(parcel) = self.batch_at(&key, size).await
             {
                 return Some(parcel);
             }
         }
         None
+    }
+
+    async fn batch_at(&self, key: &str, size: u64) -> Option<Parcel> {
+        Parcel::decode(key, &self.bucket.get_sized(key, size).await?).ok()?
     }
 
     /// Returns the batch at `position`, or `None` if it is sealed. A free position gets our seals.
@@ -108,8 +111,15 @@ impl<'a> Listing<'a> {
         Parcel::decode(&key, &found)
     }
 
-    /// A batch that was sent in format 12 counted by itself.
+    /// A batch that was sent in format 12 counted by itself. None of those follows a batch with a copy.
     async fn needed_a_copy(&self, position: Position) -> bool {
+        for (&earlier, _) in self.sizes.range(..position.0).rev() {
+            if let [_, (key, Some(size))] = self.keys(Position(earlier))
+                && self.batch_at(&key, size).await.is_some()
+            {
+                return true;
+            }
+        }
         let milestones = self.bucket.list(&keys::milestones(self.writer), None).await;
         let mut marks =
             milestones.iter().filter(|it| keys::is_copy(&it.key)).filter_map(|it| keys::parse(&it.key));

@@ -3,6 +3,9 @@
 //!
 //! So each batch also goes to a second key, as a *copy* that seldom carries anything. We wait for any two objects, and not for a
 //! position and its own copy, so that the quickest PUTs still count. `models/batch_copies.py` checks the rule.
+//!
+//! A batch of format 12 counted alone, so a successor must be able to tell which kind a damaged one was. No position that has a
+//! copy is therefore sent before the log's first copy is stored, or a *mark* that says where copies begin and outlasts truncation.
 
 /// One of the objects that a position is sent as.
 #[derive(Clone, Copy, PartialEq)]

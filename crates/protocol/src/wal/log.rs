@@ -20,7 +20,10 @@ use std::{
 
 use bucket::{Bucket, Class, Created, envelope};
 use bytes::Bytes;
-use futures::future::{OptionFuture, join, join_all};
+use futures::{
+    FutureExt,
+    future::{OptionFuture, join, join_all},
+};
 use host::{Host, Instant, Set};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
@@ -147,10 +150,17 @@ struct State {
     pacer: Pacer,
     /// Whether a position has been sent with a copy, as all later ones then are.
     has_sent_a_copy: bool,
+    /// The first such position, until its mark is stored. Only its copy shows as much, so that must not be deleted.
+    unmarked: Option<Position>,
     ended: bool,
 }
 
 impl State {
+    /// The durable batches that the compactor may take.
+    fn takeable(&self) -> impl Iterator<Item = &Written> {
+        self.durable.iter().take_while(|it| it.is_decided() && Some(it.batch.position) != self.unmarked)
+    }
+
     fn durable_below(&self) -> Position {
         Position(self.next.0 - self.flights.len() as u64)
     }
@@ -261,6 +271,8 @@ pub struct Log {
     /// The part of that which is in large entries.
     pending_large_bytes: AtomicUsize,
     read_lease: ReadLease,
+    /// Set once the bucket [shows where our copies begin](super::copies).
+    shows_copies: SetOnce<()>,
     work: Notify,
     grew: Notify,
     ended: SetOnce<&'static str>,
@@ -292,6 +304,7 @@ impl Log {
             pending_bytes: AtomicUsize::new(0),
             pending_large_bytes: AtomicUsize::new(0),
             read_lease: ReadLease::default(),
+            shows_copies: SetOnce::new(),
             work: Notify::new(),
             grew: Notify::new(),
             ended: SetOnce::new(),
@@ -460,7 +473,7 @@ impl Log {
     /// the transactions in them that aborted.
     pub(crate) fn take_decided(&self) -> (Vec<Arc<Batch>>, Set<TxnId>) {
         let mut state = self.state.lock();
-        let count = state.durable.iter().take_while(|written| written.is_decided()).count();
+        let count = state.takeable().count();
         let taken: Vec<_> = state.durable.drain(..count).collect();
         self.durable_bytes.fetch_sub(taken.iter().map(|written| written.bytes).sum(), Relaxed);
         drop(state);
@@ -513,9 +526,7 @@ impl Log {
 
     /// Returns once this many bytes are waiting for the compactor, and it can take at least one batch.
     pub(crate) async fn grown_to(&self, bytes: usize) {
-        while self.uncompacted_bytes() < bytes
-            || !self.state.lock().durable.front().is_some_and(Written::is_decided)
-        {
+        while self.uncompacted_bytes() < bytes || self.state.lock().takeable().next().is_none() {
             self.grew.notified().await;
         }
     }
@@ -575,6 +586,9 @@ impl Log {
         let (objects, copy_carries) = (Object::of_a_position(), demand == 0);
         let begins_copies =
             objects.contains(&Object::Copy) && !mem::replace(&mut state.has_sent_a_copy, true);
+        if begins_copies {
+            state.unmarked = Some(position);
+        }
         state.flights.push_back(Flight {
             written,
             waiting,
@@ -600,15 +614,29 @@ impl Log {
             let parcel = Parcel::encode(own.clone(), carried);
             let bodies = [parcel.clone(), if copy_carries { parcel } else { own }];
             let creates = objects.iter().zip(keys::position_and_copy(writer, position)).zip(bodies);
-            let creates = creates.map(|((&object, key), body)| log.create(position, object, key, body));
-            let mark = begins_copies.then_some(async {
-                log.bucket.put(&keys::copies_begin(writer, position), envelope::wrap(&())).await
+            let creates = creates.map(|((&object, key), body)| {
+                log.create(position, object, key, body).inspect(|()| {
+                    if begins_copies {
+                        let _ = log.shows_copies.set(());
+                    }
+                })
             });
+            let mark = begins_copies.then(|| log.mark_copies(position));
             join(join_all(creates), OptionFuture::from(mark)).await;
         });
     }
 
+    async fn mark_copies(&self, first: Position) {
+        self.bucket.put(&keys::copies_begin(self.writer, first), envelope::wrap(&())).await;
+        self.state.lock().unmarked = None;
+        let _ = self.shows_copies.set(());
+        self.grew.notify_one();
+    }
+
     async fn create(&self, position: Position, object: Object, key: String, body: Bytes) {
+        if object == Object::Position {
+            self.shows_copies.wait().await;
+        }
         match self.bucket.create(&key, body).await {
             Created::Ours => self.stored(position, object),
             // This is the fence. Nothing that needs this position is ever marked durable, so no client hears of it.

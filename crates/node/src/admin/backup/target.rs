@@ -46,9 +46,7 @@ const MANIFEST_BYTES: u32 = 64 << 10;
 pub enum BackupError {
     #[error("the target holds a cluster that is not a backup")]
     NotABackup,
-    #[error(
-        "the target holds backups of another cluster, or of this one before its key was changed: back up to another place"
-    )]
+    #[error("the target holds backups of another cluster: back up to another place")]
     AnotherSource,
     #[error("nodes have served the target, so it takes no more backups")]
     Served,
