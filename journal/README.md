@@ -205,7 +205,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [A COPY of scattered keys outgrows its node](bug-a-spilling-copy-kept-unchanged-pages.md) | open |
 | storage | [A tiny node outgrows its memory](bug-a-tiny-node-outgrows-its-memory.md) | open |
 | storage | [Cases that the fixes for damage and erasure left](bug-what-damage-and-size-still-keep.md) | open |
-| history | [A dropped template's pages stayed after its copy had let go](bug-a-dropped-templates-pages-stay.md) | open |
 | history | [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md) | open |
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
 | sql | [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md) | open |
@@ -335,9 +334,11 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [A pack whose table was damaged was never deleted](bug-a-damaged-pack-was-never-deleted.md) | fixed |
 | history | [A drop left a renamed table's rows at the subscriber](bug-a-drop-left-a-renamed-tables-rows.md) | fixed |
 | history | [The feed gave half a payment once a damaged database was dropped](bug-a-dropped-damaged-database-halved-the-feeds-payments.md) | fixed |
+| history | [A dropped template's pages stayed after its copy had let go](bug-a-dropped-templates-pages-stay.md) | fixed |
 | history | [A drop that could never commit gave up a damaged database, and its objects went at once](bug-a-failed-drop-gives-up-a-damaged-database.md) | fixed |
 | history | [What a killed backup had staged could never be erased](bug-a-killed-backup-kept-erased-rows.md) | fixed |
 | history | [A large copy stops a polled slot](bug-a-large-copy-stops-a-polled-slot.md) | fixed |
+| history | [A very large database's trees kept deleted rows](bug-a-large-databases-trees-kept-deleted-rows.md) | fixed |
 | history | [A longer retention brought back moments that had been refused](bug-a-longer-retention-brought-back-erased-rows.md) | fixed |
 | history | [Dropping a damaged template destroyed its sound copies](bug-a-lost-manifest-unpins-its-pages.md) | fixed |
 | history | [A lost slot served a consumer that was ahead of it](bug-a-lost-slot-served-again.md) | fixed |
@@ -354,6 +355,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [A younger publication skipped a slot's backlog](bug-a-younger-publication-skipped-the-backlog.md) | fixed |
 | history | [A copy's empty table stopped a reader's feed](bug-an-empty-table-stopped-a-readers-feed.md) | fixed |
 | history | [An erased merchant's rows stayed in the bucket, and in exports](bug-an-erased-merchant-stays.md) | fixed |
+| history | [A backup that nodes had overtaken left rows for ever](bug-an-overtaken-backup-left-rows.md) | fixed |
 | history | [A database that was damaged in both buckets stopped every backup](bug-damage-in-both-buckets-stopped-every-backup.md) | fixed |
 | history | [Debezium missed the commits between its snapshot and its stream](bug-debezium-missed-commits-after-its-snapshot.md) | fixed |
 | history | [Debezium published 0 for NULL after DROP NOT NULL](bug-debezium-turned-null-into-zero.md) | fixed |
@@ -361,6 +363,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [Erased bytes stayed behind a long value, or came back with a late PUT](bug-erased-bytes-came-back.md) | fixed |
 | history | [Erased rows stayed in tables that nobody could see](bug-erased-rows-stayed-in-hidden-tables.md) | fixed |
 | history | [Expiry deleted pages that an acknowledged copy had pinned](bug-expiry-deletes-pinned-pages.md) | fixed |
+| history | [An expiry or a purge waited for others, or for nothing](bug-expiry-waited-for-others.md) | fixed |
 | history | [Four lost objects stopped every backup](bug-four-lost-objects-stop-every-backup.md) | fixed |
 | history | [`export` and `verify` read a killed backup half installed](bug-killed-backup-read-half-installed.md) | fixed |
 | history | [A login with `as_of=now` read 1970](bug-login-as-of-now-read-1970.md) | fixed |
@@ -577,6 +580,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [The slow log showed the value of a function's setting](bug-the-slow-log-showed-a-functions-setting.md) | fixed |
 | security | [Two roles could take every seat, the platform's too](bug-two-roles-took-every-seat.md) | fixed |
 | operations | [A backlog was too large to follow](bug-a-backlog-was-too-large-to-follow.md) | fixed |
+| operations | [A backup gave up while nodes restarted](bug-a-backup-gave-up-while-nodes-restarted.md) | fixed |
 | operations | [A repeated backup passed, though its target had lost objects](bug-a-backup-trusted-its-target.md) | fixed |
 | operations | [A canary revoked a role's grants on every database](bug-a-canary-revoked-a-role-everywhere.md) | fixed |
 | operations | [A command could crash as it ended](bug-a-command-crashed-as-it-ended.md) | fixed |
@@ -612,6 +616,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [`export` left out acknowledged commits or never ended, and `verify` refused a copy](bug-tools-mistake-a-running-cluster.md) | fixed |
 | operations | [Two copies of `migrate` ran a `CONCURRENTLY` file twice](bug-two-migrates-built-an-index-twice.md) | fixed |
 | operations | [After an upgrade, verify called a sound segment damaged](bug-verify-called-a-segment-damaged-after-an-upgrade.md) | fixed |
+| operations | [`verify` failed for history that nobody could read](bug-verify-missed-history-that-nobody-could-read.md) | fixed |
 | speed | [A late alarm woke a sleeping thread](bug-a-late-alarm-woke-a-sleeping-thread.md) | fixed |
 | speed | [Some writes of a saturated database waited for five seconds](bug-some-writes-of-a-saturated-database-wait.md) | fixed |
 | speed | [A node with more than two threads left a request unanswered for 30 s or more](bug-standby-strands-a-request.md) | fixed |

@@ -19,6 +19,6 @@ Snapshots come sooner than that, so a healthy node pays nothing: `a_living_nodes
 
 - An expiry counted as finished though the bucket had refused some DELETEs. They were tried again only from memory, so a restart put them off until the next look, up to a day later. It now counts as unfinished.
 - The unused parts of pages were not zeroed at all above 96 GiB, where an overflow page's first byte nears that of an index's interior page. But leaves have higher numbers, and each kind now has its own bound:
-  608 GiB for an index's leaves, and 800 GiB for a table's. [What is left](bug-erased-bytes-came-back.md) above 96 GiB is copies of keys in an index's interior pages. Only a walk from the roots could tell those from overflow pages.
+  608 GiB for an index's leaves, and 800 GiB for a table's. [A walk from the roots](bug-a-large-databases-trees-kept-deleted-rows.md) clears the rest.
 
 **Tests.** `a_damaged_database_keeps_no_rows_of_its_neighbours_in_a_dead_log`, the mistakes `log-goes-only-whole` and `trimmed-too-far`, `models/trimming.py`, and `a_gap_is_cleared_unless_the_page_could_be_part_of_a_long_value`.

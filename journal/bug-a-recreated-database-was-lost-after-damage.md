@@ -30,7 +30,7 @@ The commits are "Acknowledge a drop only once its name can do without a lost man
 **The third attempt stays.** From format 13, the client's node asks the owner for a snapshot once a drop has committed, and answers when a truncation point names it. That is off the commit's path, so it holds no lock and delays no vote,
 and it covers transactions across databases. A database that never had a snapshot needs none. If the snapshot takes over 2 s and the old manifest is sound, the drop is answered without it.
 A drop, and so a restore, takes about five more round trips. The test is `a_name_needs_no_manifest_of_a_database_that_was_dropped`, with the mistake `drop-needs-its-manifest`, and `storm_of_lives` no longer waits after a drop.
-That storm showed that the client's node can hear of the commit before the owner, which now waits for it. Its 45 s now come once, before `verify`, which rightly names a lost manifest until the horizon has passed it.
+That storm showed that the client's node can hear of the commit before the owner, which now waits for it. It also showed [a false alarm of `verify`](bug-verify-missed-history-that-nobody-could-read.md).
 
 **Cost.** The group pauses for a handover, about a quarter of a second, at the first such drop in an epoch.
 

@@ -7,6 +7,6 @@ Expiry needs one to call anything garbage, and no DROP could reach a database th
 
 **Fix.** The look at a name without manifests also lists its uploads. If there are any, the name gets an empty snapshot, and the usual rule deletes them. That is one more LIST for each look at such a name, and those double their gaps.
 
-A transaction across databases that is cancelled during that upload, on a node that lives on, is still not looked for. Creating and dropping the name erases its pages.
+A transaction across databases that is cancelled during that upload, on a node that lives on, [is looked for too](bug-expiry-waited-for-others.md).
 
 **Test.** `the_pages_of_a_first_transaction_that_never_commits_are_erased`, and the mistake `first-uploads-stay`.

@@ -1,7 +1,7 @@
 //! `verify`: everything in a stopped cluster's bucket, without writing to it.
 //!
 //! First each object by itself, then the objects against each other, and then each database as its
-//! next owner would recover it, with its history back to the horizon.
+//! next owner would recover it, with its history as far back as it may be read.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -207,7 +207,7 @@ async fn check_objects(bucket: Bucket, listed: Vec<Listed>, report: &mut Report)
         report.problems.push(Corrupt::new(ClusterKey::OBJECT, "it is missing").into());
     }
 
-    let (budget, mut audit) = (Semaphore::new(BYTES_AT_ONCE), Audit::default());
+    let (budget, mut audit) = (Semaphore::new(BYTES_AT_ONCE), Audit::of(&listed));
     audit.has_held_backups = listed.iter().any(|object| Target::is_record(&object.key));
     let checker = Arc::new(ObjectChecker { bucket, audit: audit.into(), budget });
     let check = |object: Listed| {
@@ -299,7 +299,9 @@ impl DatabaseChecker {
         })?;
         self.audit.check_recovery(shard, version).map_err(PageError::Corrupt)?;
         let _room = room(&self.budget, u64::from(image.page_count()) * PAGE_SIZE as u64).await;
-        self.inspector.audit_history(shard, self.audit.horizon(), |key| self.stored.contains(key)).await?;
+        self.inspector
+            .audit_history(shard, self.audit.oldest_moment(), |key| self.stored.contains(key))
+            .await?;
         if image.is_empty() {
             return Ok(false);
         }

@@ -34,6 +34,7 @@ pub struct Archive {
     epoch: u64,
     newest: Option<Arc<Snapshot>>,
     has_published: bool,
+    has_strays: bool,
     /// Whether no manifest has been sent under the next name. Only then may a pack give that name to one.
     is_next_name_free: bool,
     staging: Staging,
@@ -128,6 +129,7 @@ impl PageStore {
             epoch,
             newest: None,
             has_published: false,
+            has_strays: false,
             is_next_name_free: false,
             superseded: Vec::new(),
             first_stamp: None,
@@ -183,7 +185,28 @@ impl Archive {
         self.purge = Some(Purge::new(cleared, self.staging.take_number()));
     }
 
-    /// If so, a snapshot is worth publishing even though nothing has changed.
+    /// Makes the next snapshot outnumber all that is stored under our epoch. A backup that nodes have overtaken uses that too,
+    /// and its uploads would otherwise stay above our floors.
+    pub async fn outnumber_strays(&mut self) {
+        let Shelf { store, prefix, .. } = &*self.shelf;
+        let (bucket, epoch) = (store.background(), self.epoch);
+        let last_in = async |lane| {
+            let folder = manifest::lane_prefix(prefix, lane);
+            let listed = bucket.list(&format!("{folder}{epoch:016x}"), None).await;
+            listed.iter().filter_map(|it| manifest::upload_order(&folder, &it.key)).max()
+        };
+        let lasts = futures::future::join_all((0..manifest::LANES).map(last_in)).await;
+        if let Some((_, last)) = lasts.into_iter().flatten().max().filter(|it| it.1 < u64::MAX / 2) {
+            self.has_strays |= self.newest.as_ref().is_some_and(|newest| last >= newest.era.floor);
+            self.staging.number_above(last);
+        }
+    }
+
+    /// Whether a snapshot is worth publishing even though nothing has changed.
+    pub fn wants_snapshot(&self) -> bool {
+        self.has_strays || self.is_purging()
+    }
+
     pub fn is_purging(&self) -> bool {
         self.purge.is_some()
     }
@@ -330,7 +353,7 @@ impl Archive {
         footing.inspect(|footing| _ = footing.superseded.set(superseded));
         (self.shelf, self.purge) = (shelf, purge);
         self.staging.forget_through(&image);
-        self.has_published = true;
+        (self.has_published, self.has_strays) = (true, false);
         let contents = Contents { root: manifest.root.clone(), pages };
         let snapshot = self.install(&manifest, head, image.0.generation, &contents);
         Ok(Published { snapshot, changes_bytes: past.changes.len(), pruned: Arc::default() })

@@ -1,7 +1,8 @@
 //! Just enough of SQLite's file format to guess which pages will be wanted.
 //!
 //! Any page may be passed in, and a free or overflow page can look like anything, so every answer
-//! is a hint: a wrong one costs a fetch. Only [`clear_gap`] and [`long_values`] must be right.
+//! is a hint: a wrong one costs a fetch. Only [`clear_gap`] and [`long_values`] must be right, and so must
+//! [`children`] and [`roots`] for a page that is known to be of a tree.
 
 use crate::{
     page::{HEADER_SIZE, Header, PAGE_SIZE, Page, PageNumber, number_at},
@@ -156,14 +157,5 @@ mod tests {
             clear_gap(2, &mut page, pages_in(size));
             assert_eq!(page[100] == 0, is_cleared, "kind {kind} in {size} GiB");
         }
-    }
-
-    #[test]
-    #[should_panic(expected = "the gap stays")]
-    fn known_bug_an_interior_page_of_a_large_files_index_keeps_its_gap() {
-        let mut page = [1; PAGE_SIZE];
-        page[..7].copy_from_slice(&[INDEX_INTERIOR, 0, 0, 0, 1, 8, 0]);
-        clear_gap(2, &mut page, 100 << 18);
-        assert!(page[100] == 0, "the gap stays");
     }
 }

@@ -112,6 +112,11 @@ impl Base {
         Ok(!base.older_manifests().await.is_empty() || base.has_unneeded_uploads(&*base.root().await?).await)
     }
 
+    /// Whether the name has uploads, though it holds no database from the horizon on.
+    pub async fn has_strays(&self) -> bool {
+        self.lasts_until.is_none() && self.expiry.newest.has_strays().await
+    }
+
     /// There is none unless we have published. It spares what forks have [pinned](crate::pin), and the snapshots that
     /// live images stand on. The caller confirms, and then deletes.
     pub async fn garbage(&self) -> Result<Garbage, PageError> {
@@ -219,7 +224,7 @@ impl Past {
 }
 
 impl PageStore {
-    /// For a shard that has no snapshot, and so uses only its first lane.
+    /// For a shard that holds no database, and so uses only its first lane.
     pub async fn has_uploads(&self, prefix: &str) -> bool {
         let lane = manifest::lane_prefix(prefix, 0);
         self.background().first(&lane, |key| manifest::upload_order(&lane, key).is_some()).await.is_some()
@@ -232,13 +237,19 @@ impl PageStore {
             self.read_head(&Address::of(&only.key), manifest::guess_head(only.size), Urgency::Bulk).await?;
         let (manifest, shelf) = (Manifest::decode(&only.key, &head)?, self.shelf(prefix, Default::default()));
         let snapshot = Snapshot::new(&shelf, &manifest, (head.len() as u32, None), Generation::next());
-        Ok(manifest.root.purge_owed.is_some() || snapshot.has_unneeded_uploads(&manifest.root).await)
+        Ok(manifest.root.purge_owed.is_some()
+            || snapshot.has_unneeded_uploads(&manifest.root).await
+            || snapshot.has_strays().await)
     }
 }
 
 impl Snapshot {
     fn floor(&self) -> (u64, ObjectNumber) {
         (self.name.epoch, self.era.floor)
+    }
+
+    async fn has_strays(&self) -> bool {
+        self.page_count == 0 && self.shelf.store.has_uploads(&self.shelf.prefix).await
     }
 
     async fn has_unneeded_uploads(&self, root: &Root) -> bool {

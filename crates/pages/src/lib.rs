@@ -79,6 +79,7 @@ pub use pack::{Member, Pack, PackName, Packer, Spot, members_in};
 pub use page::{PAGE_FOOTPRINT, PAGE_SIZE};
 pub use past::{Past, Replay};
 pub use pin::{Pin, Pinned, mend_pins, pin_of_receipt};
+pub use purge::trees::{Siblings, TreeWalk};
 pub use rows::{FoundRows, Rows, in_transaction, without_rows};
 pub use staging::{Staging, is_staged};
 pub use standby::Standby;

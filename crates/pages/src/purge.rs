@@ -2,7 +2,8 @@
 //!
 //! A row outlives its deletion in four places, and expiry alone reaches none of them.
 //!
-//! - The unused parts of pages that are in use. Those are zeroed as the pages are written, or as they are committed.
+//! - The unused parts of pages that are in use. Those are zeroed as the pages are written, or as they are committed, or in a very large
+//!   file by a walk of its [`trees`].
 //! - Free pages. To zero them in the transaction would make a DROP as large as its table, so the owner does it later.
 //! - Dead pages, in objects that the present still needs, or that a fork keeps from its lender. A *purge* rewrites those.
 //! - The changes with which the newest manifest ends. A purge begins after a snapshot, and makes at least one more.
@@ -11,6 +12,8 @@
 //! from then on each manifest says that it may hold deleted rows, until a purge ends with the mark that it began with.
 //! The mark's highest bits count the times that a purge was asked for, which makes it due sooner.
 //! A purge deletes nothing: what it replaces is history like any other.
+
+pub(crate) mod trees;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

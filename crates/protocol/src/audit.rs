@@ -73,10 +73,17 @@ pub struct Audit {
     /// The last object of each term, and what it lists.
     last_decisions: Map<Term, (Position, TxnSet)>,
     first_seals: BTreeMap<Term, Position>,
-    horizon: Timestamp,
+    retention: Record,
+    /// When the newest object was written, by the bucket's clock.
+    dated: Timestamp,
 }
 
 impl Audit {
+    pub fn of(listed: &[bucket::Listed]) -> Self {
+        let dated = listed.iter().filter_map(|object| object.modified).max().unwrap_or_default();
+        Self { dated: Timestamp::from_micros(dated), ..Self::default() }
+    }
+
     /// Decodes and records one object. Returns `Ok(false)` if the key is not one of the protocol's.
     pub fn show(&mut self, key: &str, body: &Bytes) -> Result<bool, Corrupt> {
         self.keys.insert(key.to_owned());
@@ -90,7 +97,7 @@ impl Audit {
             return envelope::unwrap(key, body).map(|_: u64| true);
         }
         if keys::retention_number(key).is_some() {
-            self.horizon = self.horizon.max(Record::decode(key, body)?.horizon);
+            self.retention = std::cmp::max_by_key(self.retention, Record::decode(key, body)?, |it| it.number);
             return Ok(true);
         }
         if key == keys::GROUPS_FOUNDED || keys::parse_revocation(key).is_some() {
@@ -187,9 +194,11 @@ impl Audit {
         self.shards.entry(shard).or_default().has_pages = true;
     }
 
-    /// Every shard's history must be whole from this moment on.
-    pub fn horizon(&self) -> Timestamp {
-        self.horizon
+    /// Every shard's history must be whole from this moment on. Nodes refuse what is older than the retention, though
+    /// they may take hours to move the horizon.
+    pub fn oldest_moment(&self) -> Timestamp {
+        let Record { horizon, period, .. } = self.retention;
+        horizon.max(self.dated.minus(period.unwrap_or(crate::Tuning::default().retention)))
     }
 
     /// Every shard that a directory, a former lease or an entry names.

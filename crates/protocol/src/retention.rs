@@ -34,9 +34,9 @@ const FRESH_FOR: Duration = Duration::from_secs(1);
 /// Record 0 is the default, and is never stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Record {
-    number: u64,
+    pub number: u64,
     /// `None` until an administrator chooses one.
-    period: Option<Duration>,
+    pub period: Option<Duration>,
     pub horizon: Timestamp,
     fixed: Timestamp,
     turn: Turn,

@@ -2,6 +2,7 @@
 
 use std::error::Error;
 
+use bucket::Bucket;
 use host::Map;
 use node::Inspector;
 use protocol::Audit;
@@ -11,7 +12,9 @@ use crate::{Cluster, network::CLIENTS};
 impl Cluster {
     /// No node may be running, and no request may be on its way.
     pub async fn verify(&self) -> Result<(), Box<dyn Error>> {
-        let (content, mut audit) = (self.bucket.content(), Audit::default());
+        let process = self.executor.start_process(CLIENTS);
+        let listed = Bucket::new(process.host(), self.bucket.store(CLIENTS, &process)).list("", None).await;
+        let (content, mut audit) = (self.bucket.content(), Audit::of(&listed));
         for (key, body) in &content {
             if !pages::check_object(key, body)? {
                 audit.show(key, body)?;
@@ -19,12 +22,11 @@ impl Cluster {
         }
         audit.gaps(&Map::default()).pop().map_or(Ok(()), Err)?;
 
-        let process = self.executor.start_process(CLIENTS);
         let inspector = Inspector::new(&process.host(), self.bucket.store(CLIENTS, &process));
         for shard in audit.shards() {
             let (image, version) = inspector.recover(shard).await?;
             audit.check_recovery(shard, version)?;
-            inspector.audit_history(shard, audit.horizon(), |key| content.contains_key(key)).await?;
+            inspector.audit_history(shard, audit.oldest_moment(), |key| content.contains_key(key)).await?;
             image.audit().await?;
             image.export(&mut tokio::io::sink()).await?;
         }

@@ -372,6 +372,68 @@ fn a_copy_keeps_its_pages_though_its_pins_are_lost_one_by_one() {
     }
 }
 
+/// So it is with a copy that was made in format 12. It has no history to expire, and is never opened.
+#[test]
+fn an_idle_copys_lone_pin_gets_its_twin() {
+    with_a_copy(async |cluster| {
+        let_history_expire(cluster).await;
+        restart(cluster).await;
+        let_history_expire(cluster).await;
+        let [pin, twin] = cluster.bucket.keys("/pins/").try_into().unwrap();
+        cluster.bucket.lose(&twin);
+        cluster.sleep(600 * SECOND).await;
+        cluster.bucket.lose(&pin);
+        run(cluster, &["DROP DATABASE shop"]).await;
+        let_history_expire(cluster).await;
+        restart(cluster).await;
+        assert_eq!(ask(cluster, "SELECT count(payer) FROM branch.payments").await, "5001");
+    });
+}
+
+/// While the template's expiry runs, its node tries to close it, stores its directory for a new neighbour, and dies.
+#[test]
+fn a_dropped_template_is_erased_though_its_node_died_in_the_middle_of_its_expiry() {
+    let tuning = node::Tuning { snapshot_after: 20 * SECOND, most_open: Some(0), ..node::Tuning::default() };
+    with_tuning(pages::Tuning::default(), 1, tuning, async |cluster| {
+        run(cluster, &["ALTER SYSTEM SET bucketbound.retention = '2s'", PAYMENTS, &payments(5000)]).await;
+        let_history_expire(cluster).await;
+        run(cluster, &["CREATE DATABASE branch TEMPLATE shop", "DROP DATABASE shop"]).await;
+        let_history_expire(cluster).await;
+        let pins = format!("/pins/{}", protocol::keys::shard(&ShardId("shop".into())));
+        let expiring = cluster.traps.stall(Point::before(Verb::List, pins));
+        expiring.sprung().await;
+        cluster.sleep(5 * SECOND).await;
+        run(cluster, &[&format!("CREATE DATABASE {}", sim::neighbours_of("shop").next().unwrap())]).await;
+        restart(cluster).await;
+        drop(expiring);
+        run(cluster, &["DROP DATABASE branch"]).await;
+        cluster.sleep(600 * SECOND).await;
+        assert!(!is_in(cluster, ""), "the template's pages stay");
+    });
+}
+
+/// The last release could store such a record.
+#[test]
+fn a_dropped_template_is_erased_though_its_record_names_no_time_to_look() {
+    with_a_copy(async |cluster| {
+        run(cluster, &["DROP DATABASE shop"]).await;
+        let_history_expire(cluster).await;
+        cluster.kill(0);
+        cluster.sleep(SECOND).await;
+        let (mut content, leases) = (cluster.bucket.content(), sim::leases_of("shop"));
+        for (key, body) in content.iter_mut().filter(|(key, _)| key.contains(&leases)) {
+            let mut directory: Directory = envelope::unwrap(key, body).unwrap();
+            directory.records.values_mut().for_each(|record| record.chores = Some(Default::default()));
+            *body = envelope::wrap(&directory);
+        }
+        cluster.bucket.restore(&content);
+        restart(cluster).await;
+        run(cluster, &["DROP DATABASE branch"]).await;
+        cluster.sleep(600 * SECOND).await;
+        assert!(!is_in(cluster, ""), "the template's pages stay");
+    });
+}
+
 /// A repeat of the pin's PUT lands after the manifest that it names has expired, so it spares nothing.
 #[test]
 fn a_pin_that_has_outlived_its_manifest_is_deleted() {
@@ -481,5 +543,62 @@ fn the_pages_of_a_first_transaction_that_never_commits_are_erased() {
             cluster.until(3600 * SECOND, async || cluster.bucket.keys("/db/farm/0").is_empty()).await,
             "they stay"
         );
+    });
+}
+
+/// The statement times out during the upload, and its node lives on. The smaller had been logged, so its name gets a snapshot.
+#[test]
+fn the_pages_of_a_first_transaction_that_was_given_up_are_erased() {
+    for rows in [5000, 60_000] {
+        with_a_short_retention(async |cluster| {
+            let load = format!(
+                "UPDATE shop.balance SET cents = 0; CREATE DATABASE farm; \
+                 CREATE TABLE farm.t AS SELECT md5(n::text) FROM generate_series(1, {rows}) n"
+            );
+            let upload = cluster.traps.stall(Point::after(Verb::Put, "/db/farm/"));
+            let mut client = cluster.log_in(0).await.unwrap();
+            client.query("SET statement_timeout = '1s'").await.unwrap();
+            let release = async {
+                cluster.sleep(8 * SECOND).await;
+                drop(upload);
+            };
+            assert!(futures::join!(client.query(&load), release).0.is_err());
+            assert!(!cluster.bucket.keys("/db/farm/0").is_empty());
+            let_history_expire(cluster).await;
+            assert_eq!(cluster.bucket.keys("/db/farm/0"), [""; 0]);
+        });
+    }
+}
+
+#[test]
+fn a_database_is_erased_though_the_expiry_of_another_never_ends() {
+    with_a_short_retention(async |cluster| {
+        run(cluster, &[&payments(5000)]).await;
+        let_history_expire(cluster).await;
+        let never = cluster.traps.stall(Point::before(Verb::List, "/mill/image/"));
+        run(cluster, &["UPDATE mill.balance SET cents = 0"]).await;
+        never.sprung().await;
+        run(cluster, &["DROP DATABASE shop"]).await;
+        let_history_expire(cluster).await;
+        assert!(!is_in(cluster, ""), "its rows stay");
+    });
+}
+
+/// With the default retention, each group's history has its turn once an hour.
+#[test]
+fn the_purge_of_a_closed_database_does_not_wait_for_its_groups_hourly_turn() {
+    let tuning = node::Tuning { snapshot_after: 20 * SECOND, most_open: Some(0), ..node::Tuning::default() };
+    with_tuning(pages::Tuning::default(), 1, tuning, async |cluster| {
+        let names = ["shop", "mill"];
+        for name in names {
+            for sql in [PAYMENTS, &payments(5000), DELETION, VACUUM] {
+                run(cluster, &[&sql.replace("shop", name)]).await;
+            }
+        }
+        cluster.sleep(100 * SECOND).await;
+        let manifests = |name| cluster.bucket.keys(&format!("/{name}/image/")).len();
+        let before = names.map(|name| (name, manifests(name)));
+        cluster.sleep(500 * SECOND).await;
+        assert!(before.into_iter().all(|(name, count)| manifests(name) > count), "a purge has not begun");
     });
 }

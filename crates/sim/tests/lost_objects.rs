@@ -600,9 +600,9 @@ fn a_lost_last_decision_halves_no_payment_of_which_one_side_is_due_for_a_snapsho
             cluster.sleep(seconds * SECOND).await;
             crash(cluster, never).await;
             let decision = cluster.bucket.keys("/decision/").pop().unwrap();
-            lose_the_other_copy(cluster, &decision);
+            let named = lose_the_other_copy(cluster, &decision);
             restart_without(cluster, &decision).await;
-            is_named_or_whole(cluster, &["shop", "mill"].map(String::from), &decision).await;
+            is_named_or_whole(cluster, &["shop", "mill"].map(String::from), &named).await;
         });
     }
 }
@@ -1690,23 +1690,44 @@ fn a_backup_that_nodes_overtake_deletes_its_staged_manifests() {
     });
 }
 
-/// It is killed before it finds out.
+/// It is killed before it finds out. It has staged one database, and only uploaded another that the target never had.
+/// All that lands once nodes serve the target, and have dropped the first.
 #[test]
-#[should_panic(expected = "a staged manifest stays")]
-fn known_bug_a_backup_that_nodes_overtake_leaves_its_staged_manifests() {
-    without_snapshots(async |cluster| {
+fn nodes_erase_what_a_backup_leaves_after_they_have_overtaken_it() {
+    on_one_node(20 * SECOND, async |cluster| {
         let target = a_target_with_one_backup(cluster).await;
-        withdraw(cluster).await;
-        let late = cluster.traps.stall(Point::before(Verb::Put, "/backup/"));
+        assert_eq!(ask(cluster, "CREATE DATABASE farm").await, "");
+        for (name, table) in (0..9).map(|table| ("shop", table)).chain((0..9).map(|table| ("farm", table))) {
+            let notes = format!(
+                "CREATE TABLE {name}.t{table} AS SELECT md5(n::text) FROM generate_series(1, 5000) n"
+            );
+            assert_eq!(ask(cluster, &notes).await, "");
+        }
+        cluster.sleep(60 * SECOND).await;
+        let earlier = target.content();
+        let never = cluster
+            .traps
+            .stall(Point::before(Verb::Put, format!("/backup/{}/db/farm/", bucket::spread("farm"))));
         assert!(matches!(back_up(cluster, &target, 20 * SECOND).await, Ok(false)));
-        restore(cluster, &target, &[BALANCE.into()]).await.unwrap();
-        drop(late);
-        cluster.sleep(SECOND).await;
-        restore(cluster, &target, &[BALANCE.into()]).await.unwrap();
-        assert!(
-            target.keys("/backup/").iter().all(|key| key.starts_with("cluster/")),
-            "a staged manifest stays"
-        );
+        let mut late = target.content();
+        late.retain(|key, _| !earlier.contains_key(key));
+        let with_rows = Vec::from_iter(late.keys().filter(|key| key.contains("/db/")).cloned());
+        assert!(["/backup/", "/db/farm/0", "/pages/"].iter().all(|it| with_rows.concat().contains(it)));
+        crash(cluster, vec![never]).await;
+        target.restore(&earlier);
+        restore(cluster, &target, &[]).await.unwrap();
+
+        cluster.bucket.restore(&target.content());
+        restart(cluster).await;
+        assert_eq!(ask(cluster, "ALTER SYSTEM SET bucketbound.retention = '2s'").await, "");
+        assert_eq!(ask(cluster, "DROP DATABASE shop").await, "");
+        late.extend(cluster.bucket.content());
+        cluster.bucket.restore(&late);
+        cluster.sleep(600 * SECOND).await;
+        assert_eq!(Vec::from_iter(with_rows.iter().flat_map(|key| cluster.bucket.keys(key))), [""; 0]);
+        restart(cluster).await;
+        assert_eq!(balance(cluster, "mill").await, "100");
+        assert!(balance(cluster, "farm").await.contains("does not exist"));
     });
 }
 
@@ -1719,5 +1740,37 @@ fn a_backup_mends_an_earlier_record() {
         let damaged = target.content().remove(&record);
         assert!(matches!(back_up(cluster, &target, 300 * SECOND).await, Ok(true)));
         assert!(target.content().remove(&record) != damaged, "the record stays damaged");
+    });
+}
+
+/// After the restart, no node has yet had a reason to move the horizon.
+#[test]
+fn verify_misses_a_dropped_databases_manifest_only_while_its_past_may_be_read() {
+    for (retention, is_sound) in [("10s", true), ("1h", false)] {
+        on_one_node(SECOND, async |cluster| {
+            cluster.sleep(60 * SECOND).await;
+            assert_eq!(
+                ask(cluster, &format!("ALTER SYSTEM SET bucketbound.retention = '{retention}'")).await,
+                ""
+            );
+            cluster.bucket.keys("/shop/image/").iter().for_each(|key| _ = cluster.bucket.lose(key));
+            assert_eq!(ask(cluster, "DROP DATABASE shop").await, "");
+            restart(cluster).await;
+            cluster.sleep(20 * SECOND).await;
+            cluster.kill(0);
+            cluster.sleep(5 * SECOND).await;
+            assert_eq!(cluster.verify().await.is_ok(), is_sound);
+        });
+    }
+}
+
+#[test]
+fn a_backup_outlasts_a_restart_of_every_node() {
+    without_snapshots(async |cluster| {
+        let target = SimulatedBucket::new(&cluster.executor, &cluster.traps, cluster.setup.bucket_latency);
+        cluster.kill(0);
+        let later = cluster.sleep(10 * SECOND).then(|()| restart(cluster));
+        assert!(matches!(futures::join!(back_up(cluster, &target, 300 * SECOND), later).0, Ok(true)));
+        assert_eq!(restore(cluster, &target, &[BALANCE.into()]).await.unwrap(), ["100"]);
     });
 }

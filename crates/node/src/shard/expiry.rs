@@ -5,17 +5,19 @@
 //! something, and it is a round or a quarter of an hour behind.
 
 mod packs;
+mod visits;
 
 use std::{sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class};
 use front::Cancel;
-use futures::{FutureExt, StreamExt, stream};
+use futures::{StreamExt, stream};
 use host::{Host, Instant, Set};
 use pages::{Archive, Garbage, Head, PageError, Pinned, SnapshotName};
 use protocol::{Chores, Durability, Log, Policy, ShardId, Timestamp, keys};
 use tokio::sync::MutexGuard;
 
+use self::visits::{Subject, Visits};
 use super::{
     group::Group, open::Shards, purge::Purger, snapshots::Snapshotter, state::Shard, storage::Snapshotted,
 };
@@ -31,6 +33,8 @@ const ROUNDS_IN_A_RETENTION: u32 = 24;
 const LONGEST_ROUND: Duration = Duration::from_secs(3600);
 /// With a round and the wait for a [purge](super::purge), this is under the two hours that an erasure may take.
 const LONGEST_LAG: Duration = Duration::from_secs(900);
+/// For the closed shards whose time has come, whatever the horizon. Their purges are among those.
+const LONGEST_ROUND_OF_LOOKS: Duration = Duration::from_secs(300);
 const SHARDS_AT_ONCE: usize = 32;
 /// When to look again at what was still in use.
 const LOOK_AGAIN: Duration = Duration::from_secs(10);
@@ -50,6 +54,15 @@ pub(super) fn gap_before_look(retention: Duration, earlier_looks: u32) -> Durati
     retention.clamp(SHORTEST_GAP, 24 * LONGEST_ROUND) * (1 << earlier_looks.min(16))
 }
 
+/// An open shard that nothing would ever make due gets a look too. It may have the uploads of a first transaction that was given up.
+fn take_if_due(shard: &Shard, horizon: Timestamp, now: Instant) -> bool {
+    let mut state = shard.state.lock();
+    if state.expires.at.is_none() && state.snapshot_due.is_none() {
+        state.expires.retry_at.get_or_insert(now + SHORTEST_GAP);
+    }
+    state.expires.take_if_due(horizon, now)
+}
+
 struct ClosedShard {
     group: Arc<Group>,
     id: ShardId,
@@ -66,6 +79,7 @@ pub struct Expirer {
     shards: Arc<Shards>,
     router: Arc<Router>,
     purger: Arc<Purger>,
+    visits: Visits,
 }
 
 impl Expirer {
@@ -75,8 +89,8 @@ impl Expirer {
         shards: &Arc<Shards>,
         router: &Arc<Router>,
         purger: &Arc<Purger>,
-    ) -> Self {
-        Self {
+    ) -> Arc<Self> {
+        Arc::new(Self {
             shared: cx.shared.clone(),
             host: cx.host.clone(),
             bucket: cx.bucket.for_class(Class::Background),
@@ -85,11 +99,12 @@ impl Expirer {
             shards: shards.clone(),
             router: router.clone(),
             purger: purger.clone(),
-        }
+            visits: Visits::default(),
+        })
     }
 
     /// Each step takes one slice of the shards. Nothing is planned ahead, so a new retention counts at once.
-    pub async fn go_round(self) {
+    pub async fn go_round(self: Arc<Self>) {
         let (retention, step) = (&self.shared.retention, self.shared.config.tuning.expire_every);
         let mut refresh_at = Instant::default();
         // A node that restarts often must not always begin with the same shards.
@@ -105,29 +120,44 @@ impl Expirer {
                 let _ = retention.newest().await;
             }
             let round = self.round();
-            let slices = (round.div_duration_f64(step) as u64).max(1);
-            let is_in_slice = |group: &Group| u64::from(group.id.0) % slices == turn % slices;
-            shards.retain(|shard| is_in_slice(&shard.group));
-            let mut groups = self.shards.groups.held();
-            groups.retain(|group| is_in_slice(group));
+            let has_turn = |group: &Group, round: Duration| {
+                let slices = (round.div_duration_f64(step) as u64).max(1);
+                u64::from(group.id.0) % slices == turn % slices
+            };
+            shards.retain(|shard| has_turn(&shard.group, round));
+            let (mut groups, mut closed) = (self.shards.groups.held(), Vec::new());
             let held_for = |group: &Group| self.host.now() - group.arrived_at;
-            let rested = groups.iter().filter(|group| held_for(group) > REST);
-            let mut closed = Vec::from_iter(rested.flat_map(|group| self.closed_with_chores(group)));
-            groups.retain(|group| held_for(group) > self.shared.config.tuning.clean_up_after);
+            for group in groups.iter().filter(|group| held_for(group) > REST) {
+                if has_turn(group, round) {
+                    let horizon = retention.due_horizon().max(retention.known().horizon);
+                    closed.extend(self.closed_with_chores(group, horizon));
+                } else if has_turn(group, round.min(LONGEST_ROUND_OF_LOOKS)) {
+                    closed.extend(self.closed_with_chores(group, Timestamp::default()));
+                }
+            }
+            groups
+                .retain(|it| has_turn(it, round) && held_for(it) > self.shared.config.tuning.clean_up_after);
 
             let open = shards.iter().filter_map(|shard| shard.state.lock().expires.at);
             let mut awaited = Vec::from_iter(open.chain(closed.iter().filter_map(|it| it.chores?.horizon)));
             awaited.extend(groups.iter().filter_map(|group| self.horizon_for_packs(group)));
             let (horizon, now) = (self.horizon_for(&awaited, round).await, self.host.now());
             self.dissolve_due_packs(groups, horizon).await;
-            shards.retain(|shard| shard.state.lock().expires.take_if_due(horizon, now));
-            stream::iter(shards)
-                .for_each_concurrent(SHARDS_AT_ONCE, |shard| self.visit(shard, horizon, &[]).map(drop))
-                .await;
-            closed.retain(|it| self.is_due(it.chores, horizon));
-            stream::iter(closed)
-                .for_each_concurrent(SHARDS_AT_ONCE, |closed| self.visit_closed(closed, horizon))
-                .await;
+            let is_visited = |id: &ShardId| self.visits.has(Subject::Shard(id.clone()));
+            shards.retain(|shard| !is_visited(&shard.id) && take_if_due(shard, horizon, now));
+            let visit =
+                |shard: Arc<Shard>| {
+                    let (this, subject) = (self.clone(), Subject::Shard(shard.id.clone()));
+                    self.visits
+                        .pay(&self.host, subject, async move { drop(this.visit(shard, horizon, &[]).await) })
+                };
+            stream::iter(shards).for_each_concurrent(SHARDS_AT_ONCE, visit).await;
+            closed.retain(|it| !is_visited(&it.id) && self.is_due(it.chores, horizon));
+            let visit = |closed: ClosedShard| {
+                let (this, subject) = (self.clone(), Subject::Shard(closed.id.clone()));
+                self.visits.pay(&self.host, subject, async move { this.visit_closed(closed, horizon).await })
+            };
+            stream::iter(closed).for_each_concurrent(SHARDS_AT_ONCE, visit).await;
         }
     }
 
@@ -135,17 +165,17 @@ impl Expirer {
         (self.shared.retention.known().period / ROUNDS_IN_A_RETENTION).min(LONGEST_ROUND)
     }
 
+    /// Every visit ends with a time for the next. A record that names none was stored before one had ended.
     fn is_due(&self, chores: Option<Chores>, horizon: Timestamp) -> bool {
-        chores.is_none_or(|it| {
+        chores.filter(|it| it.horizon.or(it.look_at).is_some()).is_none_or(|it| {
             it.horizon.is_some_and(|at| at <= horizon)
                 || it.look_at.is_some_and(|at| at <= self.shared.clock.bucket_time())
         })
     }
 
-    /// Those that would be due if the horizon were moved.
-    fn closed_with_chores(&self, group: &Arc<Group>) -> Vec<ClosedShard> {
-        let retention = &self.shared.retention;
-        let (horizon, state) = (retention.due_horizon().max(retention.known().horizon), group.state.lock());
+    /// Those that would be due at this horizon.
+    fn closed_with_chores(&self, group: &Arc<Group>, horizon: Timestamp) -> Vec<ClosedShard> {
+        let state = group.state.lock();
         let records = state.directory.records.iter();
         let due = records.filter(|(id, it)| self.is_due(it.chores, horizon) && self.shards.get(id).is_none());
         due.map(|(id, it)| ClosedShard { group: group.clone(), id: id.clone(), chores: it.chores }).collect()
@@ -273,6 +303,12 @@ impl Expirer {
         let is_done = self.collect(garbage).await && !has_spared;
         shard.state.lock().past().note_expiry(&base);
         stream::iter(spared_for).for_each_concurrent(SHARDS_AT_ONCE, |it| self.doubt(it)).await;
+        // A dropped database has no next snapshot, to pass the uploads of a transaction that was given up.
+        if is_done && base.has_strays().await {
+            shard.archive.lock().await.outnumber_strays().await;
+            self.snapshotter.note_change(shard, &mut shard.state.lock(), 0);
+            return Ok(false);
+        }
         Ok(is_done)
     }
 

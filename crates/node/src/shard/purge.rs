@@ -5,8 +5,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use host::Host;
-use pages::PageError;
+use host::{Host, Set};
+use pages::{Image, PageError, Siblings};
 use protocol::{Log, Ticket};
 use sql::Leftovers;
 use tokio::sync::Semaphore;
@@ -36,6 +36,8 @@ const PAUSE: Duration = Duration::from_millis(5);
 /// The longest that writers wait for it at each try, if those pages have left memory again. In a small or busy cache they
 /// always have, so the last try may fetch them.
 const HOLDS: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(2)];
+/// Of a very large database's trees, before the purge is put off.
+const WALKS: usize = 8;
 
 pub struct Purger {
     shared: Arc<Shared>,
@@ -120,16 +122,11 @@ impl Purger {
         self.drop_leftovers(shard).await?;
         // Whatever is freed from here on belongs to a later deletion, or held only rows that are still there.
         let image = shard.settled().state;
-        for numbers in image.free_pages().await.map_err(|error| lost(shard, error))?.chunks(PAGES_AT_ONCE) {
-            // This also fetches the pages, before the lock.
-            if image.with_cleared(numbers).await.map_err(|error| lost(shard, error))?.is_some() {
-                let ticket = match self.clear(shard, numbers, HOLDS[0]).await? {
-                    Some(ticket) => ticket,
-                    None => self.clear(shard, numbers, HOLDS[1]).await?.ok_or(Cause::Overloaded)?,
-                };
-                self.prover.settle(ticket, true).await?;
-            }
-            self.host.sleep(PAUSE).await;
+        self.clear_trees(shard).await?;
+        // A page may have been freed before the walk came to it.
+        let free = shard.settled().state.free_pages().await.map_err(|error| lost(shard, error))?;
+        for numbers in free.chunks(PAGES_AT_ONCE) {
+            self.clear(shard, Pages::Free(numbers)).await?;
         }
         self.snapshotter.snapshot(shard).await?;
         shard.archive.lock().await.begin_purge(&image);
@@ -140,23 +137,72 @@ impl Purger {
         Ok(())
     }
 
-    /// Appends a change that clears those of these pages that are still free. `None` if it cannot read them within `hold`.
-    async fn clear(
+    /// Each walk after the first is for the pages that moved during the one before.
+    async fn clear_trees(&self, shard: &Arc<Shard>) -> Result<(), Refusal> {
+        let mut wanted = None::<Set<u32>>;
+        for _ in 0..WALKS {
+            let (mut walk, mut moved) = (shard.settled().state.walk_trees(), Set::default());
+            while let Some(mut siblings) = walk.step().await.map_err(|error| lost(shard, error))? {
+                siblings.numbers.retain(|number| wanted.as_ref().is_none_or(|it| it.contains(number)));
+                moved.extend(self.clear(shard, Pages::OfTree(&siblings)).await?);
+            }
+            if wanted.insert(moved).is_empty() {
+                return Ok(());
+            }
+        }
+        Err(Cause::Overloaded.into())
+    }
+
+    /// Returns those that have moved in their tree.
+    async fn clear(&self, shard: &Arc<Shard>, pages: Pages<'_>) -> Result<Vec<u32>, Refusal> {
+        // This also fetches the pages, before the lock.
+        let (needed, mut moved) = pages.cleared(shard, &shard.settled().state).await?;
+        if needed.is_some() {
+            let ticket;
+            (ticket, moved) = match self.append(shard, pages, HOLDS[0]).await? {
+                Some(appended) => appended,
+                None => self.append(shard, pages, HOLDS[1]).await?.ok_or(Cause::Overloaded)?,
+            };
+            self.prover.settle(ticket, true).await?;
+        }
+        self.host.sleep(PAUSE).await;
+        Ok(moved)
+    }
+
+    /// Appends a change that clears those of these pages that are still what they were. `None` if it cannot read them within `hold`.
+    async fn append(
         &self,
         shard: &Arc<Shard>,
-        numbers: &[u32],
+        pages: Pages<'_>,
         hold: Duration,
-    ) -> Result<Option<Ticket>, Refusal> {
+    ) -> Result<Option<(Ticket, Vec<u32>)>, Refusal> {
         let _lock = shard.lock(&self.host, Wait::new(Waiter::Alone)).await?;
         let tip = shard.tip(self.host.now())?;
-        let Some(cleared) = self.host.timeout(hold, tip.state.with_cleared(numbers)).await else {
+        let Some(cleared) = self.host.timeout(hold, pages.cleared(shard, &tip.state)).await else {
             return Ok(None);
         };
-        let Some(image) = cleared.map_err(|error| lost(shard, error))? else {
-            return Ok(Some(tip.read(&self.log)));
-        };
+        let (image, moved) = cleared?;
+        let Some(image) = image else { return Ok(Some((tip.read(&self.log), moved))) };
         let change = Change::new(image.clone(), image.delta_from(&tip.state));
-        self.writer.append(shard, &Part::new(shard.id.clone()), &tip, change, None, None).map(Some)
+        let ticket = self.writer.append(shard, &Part::new(shard.id.clone()), &tip, change, None, None)?;
+        Ok(Some((ticket, moved)))
+    }
+}
+
+/// What one change clears.
+#[derive(Clone, Copy)]
+enum Pages<'a> {
+    Free(&'a [u32]),
+    OfTree(&'a Siblings),
+}
+
+impl Pages<'_> {
+    async fn cleared(self, shard: &Shard, image: &Image) -> Result<(Option<Image>, Vec<u32>), Refusal> {
+        let cleared = match self {
+            Self::Free(numbers) => image.with_cleared(numbers).await.map(|it| (it, Vec::new())),
+            Self::OfTree(siblings) => image.with_cleared_siblings(siblings).await,
+        };
+        cleared.map_err(|error| lost(shard, error))
     }
 }
 

@@ -345,7 +345,7 @@ impl Snapshotter {
                 shard.staging.abandon_after(&state.history.settled().state);
             }
             // A handover's lease must name our last snapshot, so a purge makes none of its own meanwhile.
-            let purges = archive.is_purging() && state.tenure == Tenure::Serving;
+            let purges = archive.wants_snapshot() && state.tenure == Tenure::Serving;
             let news = (state.covered < Some(through) || purges).then(|| state.past().clone());
             (state.history.settled().clone(), through, news)
         };

@@ -6,6 +6,7 @@
 //!
 //! A dead node's PUT may land after all that. So the walk is repeated, ever more rarely, and it also looks for what has
 //! landed in a log since that was collected. It gives lone pins their twins too, since nothing else looks at an idle copy.
+//! And in a cluster that began as a backup, it clears up after a run that was still going when nodes started.
 
 use std::{sync::Arc, time::Duration};
 
@@ -18,15 +19,20 @@ use super::{
     claims::NotClaimed,
     expiry::{REST, gap_before_look},
     open::Shards,
+    snapshots::Snapshotter,
 };
 use crate::{
+    admin::backup::target::{Target, Traces},
     cluster::recovery::Recovery,
+    rpc::place::LOCK_PATIENCE,
     shared::{Context, Shared},
 };
 
 /// A walk takes a quarter of the retention, within these. The longest adds 1% to an idle node's requests.
 const SHORTEST_WALK: Duration = Duration::from_secs(30);
 const LONGEST_WALK: Duration = Duration::from_secs(6 * 3600);
+/// How long a backup may go on uploading one database.
+const LONGEST_UPLOAD: Duration = Duration::from_secs(7 * 24 * 3600);
 
 pub struct UnownedGroups {
     shared: Arc<Shared>,
@@ -36,10 +42,16 @@ pub struct UnownedGroups {
     members: Arc<Members>,
     recovery: Arc<Recovery>,
     shards: Arc<Shards>,
+    snapshotter: Arc<Snapshotter>,
 }
 
 impl UnownedGroups {
-    pub fn new(cx: &Context, recovery: &Arc<Recovery>, shards: &Arc<Shards>) -> Self {
+    pub fn new(
+        cx: &Context,
+        recovery: &Arc<Recovery>,
+        shards: &Arc<Shards>,
+        snapshotter: &Arc<Snapshotter>,
+    ) -> Self {
         Self {
             shared: cx.shared.clone(),
             host: cx.host.clone(),
@@ -48,6 +60,7 @@ impl UnownedGroups {
             members: cx.members.clone(),
             recovery: recovery.clone(),
             shards: shards.clone(),
+            snapshotter: snapshotter.clone(),
         }
     }
 
@@ -73,7 +86,8 @@ impl UnownedGroups {
         let (count, mut is_complete) = (folders.len(), true);
         // A node that restarts often must not always begin with the same names.
         folders.rotate_left(self.host.random() as usize % count);
-        let _ = self.shared.retention.newest().await;
+        let (_, was_backup) =
+            tokio::join!(biased; self.shared.retention.newest(), Target::has_been_one(&self.bucket));
         for folder in folders {
             let walk = (self.shared.retention.known().period / 4).clamp(SHORTEST_WALK, LONGEST_WALK);
             let pace = self.host.sleep(walk / count as u32);
@@ -81,8 +95,30 @@ impl UnownedGroups {
             let (groups, (), ()) = tokio::join!(biased; groups, self.sweep(&folder), pace);
             let ours = groups.into_keys().filter(|&group| self.shards.expect_route(group, false).is_ok());
             is_complete &= !join_all(ours.map(|group| self.claim(group))).await.contains(&false);
+            if was_backup {
+                let traces = Target::traces_beside(&self.bucket, &folder).await.into_iter();
+                let ours = traces.filter(|(id, _)| self.shards.expect_route(id.group(), false).is_ok());
+                let cleared = ours.map(|(id, traces)| self.host.timeout(REST, self.clear_up(id, traces)));
+                is_complete &= join_all(cleared).await.iter().all(|it| it.flatten().is_some());
+            }
         }
         is_complete
+    }
+
+    /// A backup's uploads cannot be told from ours by their keys. So the name gets a snapshot, and its expiry deletes them.
+    async fn clear_up(&self, id: ShardId, Traces { staged, mut begun }: Traces) -> Option<()> {
+        match self.shards.open(&id, true, false, Some(LOCK_PATIENCE)).await {
+            Ok(shard) => {
+                shard.archive.lock().await.outnumber_strays().await;
+                self.snapshotter.snapshot(&shard).await.ok()?;
+            }
+            Err(refusal) if refusal.is_damage() => begun.clear(),
+            Err(_) => return None,
+        }
+        let long_ago = self.shared.clock.bucket_time().minus(LONGEST_UPLOAD).micros();
+        let over = begun.into_iter().filter(|it| it.modified.is_some_and(|at| at < long_ago));
+        self.bucket.delete(over.map(|it| it.key).chain(staged).collect()).await;
+        Some(())
     }
 
     /// Each folder's logs and pins are for one node.

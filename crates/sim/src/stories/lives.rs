@@ -46,8 +46,8 @@ pub async fn storm_of_lives(cluster: &Cluster) -> Step {
         lived = live(cluster, &mut lives, backs_up) => lived?,
         never = hold_up_requests(cluster) => match never {},
     }
-    // Longer than the retention and expiry's rest after a restart, so that no moment from before a loss is left.
-    cluster.sleep(secs(75)).await;
+    // Longer than the retention, so that no moment from before a loss is left.
+    cluster.sleep(secs(30)).await;
     cluster.machines().for_each(|node| cluster.kill(node));
     cluster.sleep(secs(5)).await;
     cluster.verify().await.map_err(|problem| Halt::Wrong(format!("the bucket is not sound: {problem}")))?;

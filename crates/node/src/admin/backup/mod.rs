@@ -12,7 +12,7 @@
 //! moment, so a run that would have to give up that database's last good copy fails instead.
 
 mod source;
-mod target;
+pub(crate) mod target;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -303,7 +303,8 @@ impl Backup {
         let exists = !image.is_empty();
         let epoch = last.record.databases.get(shard).map_or(Epoch(0), |copied| copied.epoch.next());
         let copied = Copied { changed_at, epoch, nonce: self.host.random(), record: last.record.number + 1 };
-        if let Some(nonce) = self.target.staged_before(shard, &copied).await {
+        let (staged, begun) = (self.target.staged_before(shard, &copied), self.target.begin(shard, epoch));
+        if let Some(nonce) = futures::join!(staged, begun).0 {
             return Ok(Staged { copied: Copied { nonce, ..copied }, exists });
         }
         let note = envelope::wrap(&Version { epoch, counter: 1 });

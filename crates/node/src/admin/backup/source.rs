@@ -108,7 +108,14 @@ impl Source {
     async fn insist(&self, request: impl Fn(bool) -> Request) -> Result<Reply, BackupError> {
         let (began, mut sent_to, mut pause) = (self.host.now(), None, Duration::ZERO);
         loop {
-            let node = self.choose(sent_to).await?;
+            let node = match self.choose(sent_to).await {
+                // They may all be restarting.
+                Err(_) if self.host.now() - began < 4 * LONGEST_OUTAGE => {
+                    self.host.sleep(20 * TICK).await;
+                    continue;
+                }
+                node => node?,
+            };
             let refusal = match self.call(&node, request(sent_to.take().is_some())).await {
                 Ok(reply) => return Ok(reply),
                 // A deposed owner had filed the name, and logged nothing for it.

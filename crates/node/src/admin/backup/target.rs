@@ -13,6 +13,7 @@
 //! cluster/backup/<number>-installed
 //! cluster/backup-copy/<number>         stored before anything is installed, so that the bucket can lose either
 //! <hash>/backup/<shard's prefix><epoch>-<last change>-<nonce>    a staged manifest
+//! <hash>/backup-begun/<name>/<epoch>     from format 13; empty, and stored before that epoch's uploads
 //! ```
 
 use std::{
@@ -22,7 +23,7 @@ use std::{
 };
 
 use bucket::{
-    Bucket, Created, FORMAT_KEY,
+    Bucket, Created, FORMAT_KEY, Listed,
     envelope::{self, Corrupt},
 };
 use bytes::Bytes;
@@ -34,6 +35,7 @@ use serde::{Deserialize, Serialize};
 
 const RECORDS: &str = "cluster/backup/";
 const COPIES: &str = "cluster/backup-copy/";
+const BEGUN: &str = "/backup-begun/";
 const INSTALLED: &str = "-installed";
 /// Each takes a few small requests, and a node may be waiting to start.
 const INSTALLS_AT_ONCE: usize = 256;
@@ -155,6 +157,23 @@ fn staging_folder(shard: &ShardId) -> String {
     format!("{}/backup/{}", bucket::spread(&*shard.0), keys::shard(shard))
 }
 
+fn begun_key(shard: &ShardId, epoch: Epoch) -> String {
+    format!("{}{:016x}", keys::shard(shard).replacen("/db/", BEGUN, 1), epoch.0)
+}
+
+/// The name whose uploads this key says were begun.
+fn begun_for(key: &str) -> Option<ShardId> {
+    let [epoch] = pages::parse_numbers(key.rsplit_once('/')?.1)?;
+    keys::shard_of(&key.replacen(BEGUN, "/db/", 1)).filter(|shard| begun_key(shard, Epoch(epoch)) == key)
+}
+
+/// What runs have left of one name, besides its uploads.
+#[derive(Default)]
+pub struct Traces {
+    pub staged: Vec<String>,
+    pub begun: Vec<Listed>,
+}
+
 impl Copied {
     /// What the keys of all staged manifests of this version begin with.
     fn staged_as(&self, shard: &ShardId) -> String {
@@ -258,7 +277,31 @@ impl Target {
         stream::iter(listings).buffer_unordered(INSTALLS_AT_ONCE).concat().await
     }
 
-    /// For a run that has been overtaken. Nodes look for staged manifests only once, and none is needed after that.
+    pub(crate) async fn has_been_one(bucket: &Bucket) -> bool {
+        bucket.first(RECORDS, Self::is_record).await.is_some()
+    }
+
+    /// Of the names that have the same hash as a folder of groups.
+    pub(crate) async fn traces_beside(bucket: &Bucket, folder: &str) -> BTreeMap<ShardId, Traces> {
+        let mut traces = BTreeMap::<_, Traces>::new();
+        for listed in bucket.list(&folder.replace("/lease/", "/backup"), None).await {
+            if let Some(shard) = begun_for(&listed.key) {
+                traces.entry(shard).or_default().begun.push(listed);
+            } else if let Some(shard) = installed_as(&listed.key).and(keys::uploader_of(&listed.key)) {
+                traces.entry(shard).or_default().staged.push(listed.key);
+            }
+        }
+        traces
+    }
+
+    /// Comes before a database's uploads, so that nodes find those if they overtake us and we are then killed.
+    pub(super) async fn begin(&self, shard: &ShardId, epoch: Epoch) {
+        if bucket::format::active() >= 13 {
+            self.bucket.put(&begun_key(shard, epoch), Bytes::new()).await;
+        }
+    }
+
+    /// For a run that has been overtaken. Nodes need no staged manifest, and would take hours to find them.
     pub(super) async fn unstage_if_served(&self) {
         if self.read_newest().await.is_ok_and(|it| it.is_some_and(|(newest, _)| newest.is_served)) {
             self.bucket.delete(self.list_all("/backup/", |key| installed_as(key).is_some()).await).await;
@@ -437,7 +480,8 @@ impl Target {
         let folder = staging_folder(shard);
         let later = format!("{folder}{:016x}", copied.epoch.next().0);
         let staged = self.bucket.list(&folder, None).await.into_iter().map(|listed| listed.key);
-        self.bucket.delete(staged.filter(|key| *key < later && installed_as(key).is_some()).collect()).await;
+        let staged = staged.filter(|key| *key < later && installed_as(key).is_some());
+        self.bucket.delete(staged.chain([begun_key(shard, copied.epoch)]).collect()).await;
         Ok(())
     }
 
@@ -446,6 +490,7 @@ impl Target {
         match Record::number_in(key) {
             Some(_) if key.ends_with(INSTALLED) => Ok(true),
             Some(_) => Record::decode(key, body).map(|_| true),
+            None if begun_for(key).is_some() => Ok(true),
             None => check_staged(key, body),
         }
     }

@@ -12,7 +12,7 @@ use host::Set;
 use pages::{Garbage, Member, PackName, PageError};
 use protocol::{ShardId, Timestamp, keys};
 
-use super::{Expirer, LOOK_AGAIN, gap_before_look};
+use super::{Expirer, LOOK_AGAIN, Subject, gap_before_look};
 use crate::{
     rpc::{place::LOCK_PATIENCE, refusal::Refusal},
     shard::{checkpoints::least_life_of_a_pack, group::Group, storage::Snapshotted},
@@ -37,19 +37,32 @@ impl Expirer {
         Some(oldest.plus(self.grace()))
     }
 
-    pub(super) async fn dissolve_due_packs(&self, mut groups: Vec<Arc<Group>>, horizon: Timestamp) {
+    pub(super) async fn dissolve_due_packs(
+        self: &Arc<Self>,
+        mut groups: Vec<Arc<Group>>,
+        horizon: Timestamp,
+    ) {
         let (through, now) = (self.packs_due_by(horizon), self.host.now());
-        groups.retain(|group| group.state.lock().packs_expire.take_if_due(through, now));
-        let visit = |group: Arc<Group>| async move {
-            let (packs, next) = self.shared.pages.list_packs(group.id.0, through.0).await;
-            let is_done = self.dissolve(&group, packs, horizon).await;
-            let (period, expires) =
-                (self.shared.retention.known().period, &mut group.state.lock().packs_expire);
-            next.inspect(|&stamp| expires.expect_at(Timestamp(stamp)));
-            let gap = if is_done { gap_before_look(period, expires.finished) } else { LOOK_AGAIN };
-            expires.look_again(self.host.now() + gap, is_done);
-        };
+        groups.retain(|group| {
+            !self.visits.has(Subject::Packs(group.id))
+                && group.state.lock().packs_expire.take_if_due(through, now)
+        });
+        let visit =
+            |group: Arc<Group>| {
+                let (this, subject) = (self.clone(), Subject::Packs(group.id));
+                self.visits
+                    .pay(&self.host, subject, async move { this.visit_packs(&group, through, horizon).await })
+            };
         stream::iter(groups).for_each_concurrent(GROUPS_AT_ONCE, visit).await;
+    }
+
+    async fn visit_packs(&self, group: &Group, through: Timestamp, horizon: Timestamp) {
+        let (packs, next) = self.shared.pages.list_packs(group.id.0, through.0).await;
+        let is_done = self.dissolve(group, packs, horizon).await;
+        let (period, expires) = (self.shared.retention.known().period, &mut group.state.lock().packs_expire);
+        next.inspect(|&stamp| expires.expect_at(Timestamp(stamp)));
+        let gap = if is_done { gap_before_look(period, expires.finished) } else { LOOK_AGAIN };
+        expires.look_again(self.host.now() + gap, is_done);
     }
 
     /// Returns whether it could with all.
