@@ -343,7 +343,7 @@ impl Decisions {
 
     /// Builds a query for each term in which a decision is late. If `is_lost` says that the sequencer or
     /// the coordinator is dead, we ask without waiting.
-    /// A late transaction is to expire as soon as its coordinator `is_unresponsive`.
+    /// A late transaction is to expire as soon as its coordinator `is_unresponsive`, or a voter while the deadline is long.
     pub(super) fn queries(
         &self,
         is_lost: impl Fn(IncarnationId) -> bool,
@@ -366,6 +366,9 @@ impl Decisions {
             let is_late = waited > late_after;
             let is_orphaned = is_lost(txn.coordinator) || (is_late && is_unresponsive(txn.coordinator));
             let is_overdue = waited > deadline || *is_inherited || is_orphaned;
+            // Only that voter could tell us that what its vote depends on has aborted.
+            let is_stranded = || is_late && outcome.voters().iter().any(|&voter| is_unresponsive(voter));
+            let is_overdue = is_overdue || (now < state.patient_until && is_stranded());
             if is_overdue || is_late || is_lost(term.sequencer) {
                 let new = || DecisionQuery { term, late: Vec::new(), overdue: Vec::new() };
                 let query = queries.entry(term).or_insert_with(new);
