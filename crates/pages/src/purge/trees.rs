@@ -129,7 +129,7 @@ mod tests {
         page::copy_of,
     };
 
-    /// A file in which SQLite has left deleted rows, as the beginning of one of a terabyte.
+    /// One of SQLite's files with deleted rows in all the unused parts of its trees, as the beginning of one of a terabyte.
     struct Large {
         path: std::path::PathBuf,
         sqlite: rusqlite::Connection,
@@ -148,6 +148,17 @@ mod tests {
                      hex(zeroblob(iif(n % 49, 1 + n % 20, 400))), '0', iif(n % 2, '<gone>', '<kept>')) FROM s;
                  DELETE FROM t WHERE instr(v, '<gone>'); COMMIT",
             );
+            let mut file = std::fs::read(&large.path).unwrap();
+            for page in file
+                .chunks_mut(PAGE_SIZE)
+                .filter(|it| it[0] != 0 || it.windows(6).any(|it| it == b"<kept>"))
+                .skip(1)
+            {
+                if let Some(at) = page.windows(32).position(|it| it == [0; 32]) {
+                    page[at + 16..][..6].copy_from_slice(b"<gone>");
+                }
+            }
+            std::fs::write(&large.path, file).unwrap();
             large
         }
 
@@ -159,7 +170,7 @@ mod tests {
             let mut version = Version::empty(Generation::next());
             let file = std::fs::read(&self.path).unwrap();
             (1..).zip(file.chunks(PAGE_SIZE)).for_each(|(number, page)| version.write(number, copy_of(page)));
-            version.page_count = 1 << 28;
+            (version.header, version.page_count) = (*file.first_chunk().unwrap(), 1 << 28);
             version.into()
         }
 
