@@ -275,6 +275,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [A lost listing passed for a slow one, and three smaller failures](bug-a-lost-listing-passed-for-a-slow-one.md) | fixed |
 | failover | [In a cluster of two, one slow link could stop payments for as long as it lasted](bug-a-pairs-slow-link-stopped-payments.md) | fixed |
 | failover | [A racing clock is believed when the bucket's clock leaps](bug-a-racing-clock-and-a-leap-of-the-buckets.md) | fixed |
+| failover | [A silent voter stranded a payment after an overload](bug-a-silent-voter-stranded-a-payment.md) | fixed |
 | failover | [A slow node went on sealing a term that was sealed](bug-a-slow-sealer-went-on-alone.md) | fixed |
 | failover | [A node that restarted on a slow path kept its databases out for over 20 s](bug-a-slow-start-was-followed-by-a-whole-stall.md) | fixed |
 | failover | [While the bucket's clock stood still, two vanished nodes kept their databases for two minutes](bug-a-stopped-bucket-clock-kept-dead-nodes.md) | fixed |
