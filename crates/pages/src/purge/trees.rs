@@ -154,7 +154,10 @@ mod tests {
                 .filter(|it| it[0] != 0 || it.windows(6).any(|it| it == b"<kept>"))
                 .skip(1)
             {
-                if let Some(at) = page.windows(32).position(|it| it == [0; 32]) {
+                // Among the cells, SQLite itself zeroes what it frees.
+                let cells =
+                    if page[0] == 0 { PAGE_SIZE } else { u16::from_be_bytes([page[5], page[6]]).into() };
+                if let Some(at) = page[..cells].windows(32).position(|it| it == [0; 32]) {
                     page[at + 16..][..6].copy_from_slice(b"<gone>");
                 }
             }
