@@ -262,6 +262,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | ownership | [A node that failed amid a handover stalled bystanders for up to 3.4 s](bug-a-handover-added-to-a-stall.md) | fixed |
 | ownership | [A database was stopped for a move while the link was full](bug-a-handover-waited-for-a-full-link.md) | fixed |
 | ownership | [A handover stopped a group for as long as one member's upload took](bug-a-handover-waited-for-an-upload.md) | fixed |
+| ownership | [A leaving node kept the databases that it had just been handed](bug-a-leaving-node-kept-what-it-was-just-handed.md) | fixed |
 | ownership | [A leaving node's commits kept its snapshot from the link](bug-a-leaving-nodes-commits-starved-its-snapshot.md) | fixed |
 | ownership | [Losing the newest lease or retention record brought back the one before](bug-a-lost-lease-or-retention-record-went-unmissed.md) | fixed |
 | ownership | [A purge published a snapshot after the one that a handover's lease named](bug-a-purge-outran-a-handover.md) | fixed |
@@ -409,6 +410,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A large number in a catalog query led it to the last statement's merchant](bug-a-large-number-was-taken-for-an-oid.md) | fixed |
 | sql | [A part of a `WITH` changed rows that its statement's code had just written](bug-a-late-part-changed-rows-that-code-had-written.md) | fixed |
 | sql | [An endless recursion under LIMIT never ended inside IN](bug-a-limited-recursion-under-in-never-ended.md) | fixed |
+| sql | [A lone COPY outgrew its spool](bug-a-lone-copy-outgrew-its-spool.md) | fixed |
 | sql | [A constant array of any length became a list](bug-a-long-constant-array-became-a-list.md) | fixed |
 | sql | [A concurrent index or a validation ended in doubt](bug-a-long-definition-ended-in-doubt.md) | fixed |
 | sql | [A name that the scanner missed was found in the wrong merchant](bug-a-missed-name-hit-another-merchant.md) | fixed |
@@ -429,6 +431,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A syntax error that only the binder found came after a commit](bug-a-syntax-error-of-the-binder-followed-a-commit.md) | fixed |
 | sql | [A session's temporary schema was taken for a database](bug-a-temporary-schema-was-taken-for-a-database.md) | fixed |
 | sql | [A trigger's WHEN was read by each writer's settings](bug-a-triggers-condition-changed-its-meaning.md) | fixed |
+| sql | [A stored view of pg_shdepend stopped dumps after the upgrade](bug-a-view-of-pg-shdepend-stopped-dumps.md) | fixed |
 | sql | [A view with `LIMIT ALL` could not be shown](bug-a-view-with-limit-all-could-not-be-shown.md) | fixed |
 | sql | [An index could depend on the time zone](bug-an-index-depended-on-the-time-zone.md) | fixed |
 | sql | [An oid was looked up in another merchant's catalog](bug-an-oid-was-read-in-another-merchant.md) | fixed |
@@ -532,7 +535,9 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [ROLLBACK TO dropped writes from before its savepoint](bug-rollback-to-dropped-earlier-writes.md) | fixed |
 | sessions | [The end of a session dropped a lasting schema](bug-session-drops-another-schema.md) | fixed |
 | sessions | [SKIP LOCKED gave two workers the same job](bug-skip-locked-gave-two-workers-one-job.md) | fixed |
+| sessions | [A COPY, a slow write and a key to a partition passed locks](bug-slow-writes-passed-locks.md) | fixed |
 | sessions | [A read outlasted its timeout while the bucket was silent](bug-timeout-waited-for-the-bucket.md) | fixed |
+| sessions | [UNLISTEN lost a session's own notifications](bug-unlisten-lost-a-sessions-own-notifications.md) | fixed |
 | sessions | [One merchant's unread feeds filled a node's memory](bug-unread-feeds-filled-a-nodes-memory.md) | fixed |
 | security | [A tenant that had given its memory back could still lose its sessions](bug-a-debtor-paid-twice.md) | fixed |
 | security | [A definer function used its caller's schema](bug-a-definer-used-its-callers-schema.md) | fixed |

@@ -88,8 +88,12 @@ impl Handler for Incarnation {
             Request::Moment => Box::pin(async move {
                 plain(self.timekeeper.fix_present().await.map(|(now, period)| Reply::Moment(now, period)))
             }),
-            Request::Confirm => {
-                Box::pin(async move { plain(self.prover.confirm().await.map(|()| Reply::Done)) })
+            Request::Confirm => Box::pin(async move {
+                let agree = |()| Ok(self.placement.agree_to_take()?);
+                plain(self.prover.confirm().await.and_then(agree).map(|()| Reply::Done))
+            }),
+            Request::MayGive(node) => {
+                Box::pin(std::future::ready(plain(Ok(Reply::MayGive(self.placement.may_give_to(node))))))
             }
             Request::Catalog { group, survey, resolve } => Box::pin(async move {
                 let listed = self.catalog.list(group, survey, resolve);

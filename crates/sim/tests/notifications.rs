@@ -67,6 +67,29 @@ fn a_role_hears_only_the_databases_that_it_may_read() {
 }
 
 #[test]
+fn unlisten_loses_none_of_the_sessions_own_notifications() {
+    // Either they are slow to come, or they are more than a commit's answer waits for.
+    for (lag, count) in [(SECOND / 6, 1), (SECOND / 1000, 100)] {
+        for end in ["UNLISTEN outbox", "UNLISTEN *", "DISCARD ALL"] {
+            one_node::on_the_first_of(2, 60 * SECOND, async |cluster| {
+                cluster.join(1).await;
+                cluster.sleep(20 * SECOND).await;
+                let mut client =
+                    cluster.log_in_to(1 - cluster.owner_of("shop").unwrap(), "shop").await.unwrap();
+                client.query("LISTEN outbox; LISTEN other").await.unwrap();
+                cluster.wires.set_link_lag(0, 1, lag);
+                let notify = format!(
+                    "SELECT pg_notify('outbox', n || repeat('x', 7000)) FROM generate_series(1, {count}) n"
+                );
+                client.query(&notify).await.unwrap();
+                client.query(end).await.unwrap();
+                assert_eq!(client.notifications.len(), count, "{end}");
+            });
+        }
+    }
+}
+
+#[test]
 fn a_role_that_may_only_connect_hears_nothing() {
     on_one_node(60 * SECOND, async |cluster| {
         let role = "CREATE ROLE clerk LOGIN PASSWORD 'secret';

@@ -479,6 +479,8 @@ pub struct Link {
     /// It gives the locator of the parent, which has these types.
     pub parent_exists: Sql,
     pub parent_locator: Vec<Type>,
+    /// The table by which locks name the parent's rows.
+    pub parent_locked_as: Id,
     pub sibling_exists: Sql,
 }
 

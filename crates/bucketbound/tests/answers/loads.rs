@@ -34,3 +34,19 @@ async fn a_stable_default_that_cannot_see_a_lone_copy_does_not_limit_its_size() 
     ))
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_room_for_what_waits_grows_with_a_lone_copy() {
+    differs(&format!(
+        "CREATE TABLE items (id int, up int DEFAULT 69999, terms text DEFAULT repeat('t', 1000), PRIMARY KEY (id))\n\
+         ALTER TABLE items ADD FOREIGN KEY (up) REFERENCES items\n\
+         CREATE FUNCTION watch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'\n\
+         CREATE TRIGGER watch AFTER INSERT ON items FOR EACH ROW EXECUTE FUNCTION watch()\n\
+         SET bucketbound.statement_memory = '32MB'\n\
+         SET statement_timeout = 0\n\
+         COPY items (id) FROM STDIN \\data {}\n\
+         SELECT count(*) FROM items",
+        String::from_iter((0..70_000).map(|id| format!("{id}|")))
+    ))
+    .await;
+}

@@ -163,6 +163,21 @@ async fn a_table_too_large_for_a_transaction_is_restored_whole_or_not_at_all() {
     assert_eq!(run(&mut psql(&[&load(300_000, "7,"), check])).await, "300002|300002|45000150008|297000000|0");
 }
 
+/// The last release let such a view be stored, since it showed `pg_shdepend` as empty.
+#[tokio::test]
+async fn a_view_of_a_catalog_that_cannot_be_read_is_dumped_and_restored() {
+    let both = Both::start().await;
+    let send =
+        async |database, sql| attempt(both.ours.client("psql").args(["--command", sql, database])).await;
+    send("shop", "CREATE VIEW owned AS SELECT objid, deptype FROM pg_shdepend WHERE deptype = 'o'")
+        .await
+        .unwrap();
+    both.ours.restore("again", both.ours.dump("shop", &[]).await, true).await;
+    for sql in ["TABLE owned", "SELECT count(*) FROM owned", "TABLE pg_shdepend"] {
+        assert!(send("again", sql).await.unwrap_err().contains("the system table pg_shdepend"), "{sql}");
+    }
+}
+
 /// The rows travel in pieces of a megabyte, but are one statement.
 #[tokio::test]
 async fn a_copied_row_may_refer_to_a_much_later_one() {

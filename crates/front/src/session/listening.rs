@@ -32,6 +32,8 @@ pub struct Listening {
     heard: Vec<Heard>,
     /// The session has committed a write since it last caught up.
     pub may_have_notified: bool,
+    /// The answer to such a write has gone before all its notifications had come.
+    lacks_own: bool,
     /// It has been woken, and not by its client.
     was_woken: bool,
 }
@@ -109,6 +111,7 @@ impl<B: Backend> Session<'_, B> {
                 dotted: Dotted::default(),
                 heard: Vec::new(),
                 may_have_notified: false,
+                lacks_own: false,
                 was_woken: false,
             };
             listening.catch_up().await.map_err(|_| unanswered(&self.own)).map(|()| Box::new(listening))
@@ -152,14 +155,35 @@ impl<B: Backend> Session<'_, B> {
 
     /// For a session that is between transactions. If it cannot go on listening, its connection ends.
     pub(super) async fn pass_on_notifications(&mut self) {
-        let Some(mut listening) = self.listening.take().filter(|_| self.settings.current.channels.is_some())
-        else {
-            return;
-        };
-        match self.pass_on(&mut listening).await {
-            Ok(()) => self.listening = Some(listening),
+        let Some(mut listening) = self.listening.take() else { return };
+        let goes_on = self.settings.current.channels.is_some();
+        let mut passed = self.pass_on_own_before_unlisten(&mut listening).await;
+        if goes_on && passed.is_ok() {
+            passed = self.pass_on(&mut listening).await;
+        }
+        match passed {
+            Ok(()) => self.listening = goes_on.then_some(listening),
             Err(cause) => self.closed = Some(may_have_missed(cause).into()),
         }
+    }
+
+    /// PostgreSQL would have sent them with the answer to their commit, so giving up their channel must not lose them.
+    async fn pass_on_own_before_unlisten(&mut self, listening: &mut Listening) -> Result<()> {
+        if !listening.lacks_own || listening.interest.channels.is_subset(&self.interest().channels) {
+            return Ok(());
+        }
+        let (former, ends) = (listening.interest.clone(), self.front.host.now() + PATIENCE);
+        // On a channel that never falls quiet, its own are among the first.
+        while listening.lacks_own && self.front.host.now() < ends {
+            self.front
+                .host
+                .timeout(PATIENCE, listening.catch_up())
+                .await
+                .ok_or_else(|| unanswered(&self.own))??;
+            listening.lacks_own = !listening.listener.has_caught_up();
+            self.send_heard(listening, false, |_| former.clone()).await?;
+        }
+        Ok(())
     }
 
     async fn pass_on(&mut self, listening: &mut Listening) -> Result<()> {
@@ -169,14 +193,32 @@ impl<B: Backend> Session<'_, B> {
         }
         if std::mem::take(&mut listening.may_have_notified) {
             self.front.host.timeout(PATIENCE_FOR_OWN, listening.catch_up()).await.transpose()?;
+            listening.lacks_own = true;
         } else if let Some(heard) = listening.listener.next().now_or_never() {
             listening.heard.extend(heard?);
         }
+        listening.lacks_own &= !listening.listener.has_caught_up();
+        let interest = self.send_heard(listening, was_woken, Self::interest).await?;
+        if listening.interest != interest {
+            listening.dotted.keep_only(&interest);
+            listening.listener.ask_for(interest.clone());
+            listening.interest = interest;
+        }
+        Ok(())
+    }
+
+    /// Sends what has been heard, as far as it is of `interest` with the session's present rights. Returns that interest.
+    async fn send_heard(
+        &mut self,
+        listening: &mut Listening,
+        was_woken: bool,
+        interest: impl FnOnce(&Self) -> Interest,
+    ) -> Result<Interest> {
         if was_woken || !listening.heard.is_empty() {
             self.charge_for_sending(listening.heard.iter().map(Heard::size_in_bytes).sum());
         }
         self.keep_rights_fresh().await;
-        let interest = self.interest();
+        let interest = interest(self);
         for heard in std::mem::take(&mut listening.heard) {
             let Heard { database, channel, .. } = &heard;
             let (is_own, now) = (self.sees_schemas() || **database == *ALWAYS_THERE, self.front.host.now());
@@ -191,12 +233,7 @@ impl<B: Backend> Session<'_, B> {
                 self.replies.notification(heard.process, &channel, &heard.payload);
             }
         }
-        if listening.interest != interest {
-            listening.dotted.keep_only(&interest);
-            listening.listener.ask_for(interest.clone());
-            listening.interest = interest;
-        }
-        Ok(())
+        Ok(interest)
     }
 
     /// It takes the right to read the very database that a notification or a change came from.

@@ -273,7 +273,7 @@ pub enum Request {
     Time,
     /// Name a moment that holds every commit so far, and fix which names had a history then.
     Moment,
-    /// Show that you reach the bucket.
+    /// Show that you reach the bucket, and would take a group.
     Confirm,
     /// These groups hash to you, and this node holds them. Not a notice, as a new link would drop that.
     Holding(IncarnationId, Vec<GroupId>),
@@ -287,6 +287,8 @@ pub enum Request {
     },
     /// Which of these claims of yours have ended?
     Ended(Vec<Token>),
+    /// May a group of yours still come to this node, which is leaving? From format 13 on.
+    MayGive(IncarnationId),
 }
 
 impl Request {
@@ -478,6 +480,7 @@ pub enum Reply {
     Rehearsed(Duration),
     Done,
     Ended(Vec<Token>),
+    MayGive(bool),
 }
 
 impl Reply {

@@ -5,11 +5,11 @@
 //!
 //! So are the locks of a step that has stopped for a sequence, since it leaves no pin.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use host::Map;
 use parking_lot::Mutex;
-use protocol::{Epoch, ShardId};
+use protocol::{Epoch, GroupId, ShardId};
 
 use super::row_locks::{Claimant, Holder, RowLocks};
 use crate::rpc::plan::{Bequest, Claim, Token};
@@ -57,6 +57,16 @@ impl Bequests {
             .flatten()
             .find(|it| it.shard.0 == *shard && it.shard.1 == epoch)
             .map(|it| it.locks.clone())
+    }
+
+    pub fn locks_in(&self, group: GroupId, epoch: Epoch) -> BTreeMap<ShardId, Arc<RowLocks>> {
+        let kept = self.0.lock();
+        let own = kept.values().flatten().filter(|it| it.shard.1 == epoch && it.shard.0.group() == group);
+        own.map(|it| (it.shard.0.clone(), it.locks.clone())).collect()
+    }
+
+    pub fn shards(&self) -> Vec<ShardId> {
+        self.0.lock().values().flatten().map(|it| it.shard.0.clone()).collect()
     }
 
     pub fn claims(&self) -> Vec<Claim> {

@@ -3,19 +3,21 @@
 //!
 //! Nobody serves the group meanwhile, so whatever can take long is done first, and all the rest has one deadline.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use bucket::Bucket;
 use futures::future::join_all;
 use host::{Host, TICK};
-use protocol::{Arrival, Clock, IncarnationId, Lease, Log, Members, Settlement, VOTE_TIME};
+use protocol::{Arrival, Clock, IncarnationId, Lease, Log, Members, Settlement, ShardId, VOTE_TIME};
 
 use super::{
     group::Group,
     notifier::Notifier,
     open::Shards,
+    row_locks::RowLocks,
     snapshots::{Snapshotter, time_for},
     state::{Shard, Tenure},
+    underway::{Counted, Underway},
 };
 use crate::{
     cluster::routes::Router,
@@ -60,6 +62,7 @@ pub struct Handovers {
     snapshotter: Arc<Snapshotter>,
     shards: Arc<Shards>,
     pub notifier: Arc<Notifier>,
+    pub underway: Underway,
 }
 
 impl Handovers {
@@ -87,6 +90,7 @@ impl Handovers {
             snapshotter: snapshotter.clone(),
             shards: shards.clone(),
             notifier: notifier.clone(),
+            underway: Underway::default(),
         }
     }
 
@@ -115,12 +119,13 @@ impl Handovers {
             (state.stays_until, state.late_handovers) = (self.host.now() + LATELY, late.saturating_add(1));
             Err(Cause::BucketSlow.into())
         });
-        emptied.inspect_err(|_| {
+        let _counted = emptied.and_then(|()| self.count(to)).inspect_err(|_| {
             shards.iter().for_each(|shard| shard.state.lock().tenure = Tenure::Serving);
             group.state.lock().is_leaving = false;
         })?;
 
-        join_all(shards.iter().map(|shard| self.bequeath(shard, to))).await;
+        let locks = self.shards.locks_in(group, &shards);
+        join_all(locks.iter().map(|(shard, locks)| self.bequeath(group, shard, locks, to))).await;
 
         // Once the create is sent, it may land at any time, so there is no going back.
         for shard in &shards {
@@ -144,10 +149,10 @@ impl Handovers {
         self.shards.release(group, &shards).await;
 
         // What they owe, such as an expiry or a purge, is done only while they are open.
-        let open =
-            |shard: &Arc<Shard>| self.peers.call(to, Request::for_owner(&shard.id, Task::Exists, true));
+        let in_use = BTreeSet::from_iter(shards.iter().map(|it| it.id.clone()).chain(locks.into_keys()));
+        let open = |shard: &ShardId| self.peers.call(to, Request::for_owner(shard, Task::Exists, true));
         let (bucket, filer) = (self.bucket.clone(), self.shards.groups.filer.clone());
-        join_all(shards.iter().map(open)).await;
+        join_all(in_use.iter().map(open)).await;
         self.host.duty(async move {
             // The taker has usually stored it by now, and a GET costs a twelfth of a PUT.
             if bucket.get(&next.key(true)).await.is_some() || next.store_witness(&bucket).await {
@@ -236,13 +241,17 @@ impl Handovers {
         if is_complete { Ok(()) } else { Err(Cause::Moving.into()) }
     }
 
+    /// Fails if the taker has begun to leave since it agreed.
+    fn count(&self, to: IncarnationId) -> Result<Option<Counted<'_>>, Refusal> {
+        let counted = self.underway.count(&self.members, to);
+        if counted.is_some() || to == self.log.writer() { Ok(counted) } else { Err(Cause::Moving.into()) }
+    }
+
     /// No lock is granted once we have stopped serving. One that does not arrive costs its holder a 40001.
-    async fn bequeath(&self, shard: &Shard, to: IncarnationId) {
-        let bequests = shard.row_locks.get().map(|locks| locks.bequests()).unwrap_or_default();
+    async fn bequeath(&self, group: &Group, shard: &ShardId, locks: &RowLocks, to: IncarnationId) {
+        let bequests = locks.bequests();
         if !bequests.is_empty() {
-            self.peers
-                .ask_promptly(to, Request::Inherit(shard.id.clone(), shard.epoch.next(), bequests))
-                .await;
+            self.peers.ask_promptly(to, Request::Inherit(shard.clone(), group.epoch.next(), bequests)).await;
         }
     }
 

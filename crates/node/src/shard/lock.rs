@@ -32,6 +32,9 @@ pub struct Lock {
     /// How far the holder's rank is below [`Rank::LAST`].
     demotion: AtomicU8,
     demoted: Notify,
+    slow_holds_ended: AtomicU64,
+    /// See [`Guard::spare_lockers`].
+    spares_lockers: AtomicBool,
     /// While it is held for a coordinator, a moment that the transaction's stamp will be above. Otherwise zero.
     stamp_floor: AtomicU64,
     stamped: Notify,
@@ -104,6 +107,17 @@ impl Lock {
         Rank(Rank::LAST.0 - self.demotion.load(Ordering::SeqCst))
     }
 
+    /// A number for the present hold, if it is for slow work that may change rows.
+    pub fn slow_write(&self) -> Option<u64> {
+        (self.rank() == Rank::SLOW && !self.spares_lockers.load(Ordering::SeqCst))
+            .then(|| self.slow_holds_ended())
+    }
+
+    /// It is also the number of the slow hold that ends next.
+    pub fn slow_holds_ended(&self) -> u64 {
+        self.slow_holds_ended.load(Ordering::SeqCst)
+    }
+
     /// Waits until the lock is held at a rank below `least`, and returns that rank.
     pub async fn held_below(&self, least: Rank) -> Rank {
         loop {
@@ -163,6 +177,11 @@ impl Guard {
         self.0.stamp_floor.store(floor.0.max(1), Ordering::SeqCst);
     }
 
+    /// For a definition that holds it at [`Rank::SLOW`]. Those who lock rows need not wait for its end.
+    pub fn spare_lockers(&self) {
+        self.0.spares_lockers.store(true, Ordering::SeqCst);
+    }
+
     pub fn set_rank(&self, rank: Rank) {
         self.0.demotion.store(Rank::LAST.0 - rank.0, Ordering::SeqCst);
         if rank < Rank::LAST {
@@ -173,6 +192,10 @@ impl Guard {
 
 impl Drop for Guard {
     fn drop(&mut self) {
+        if self.0.rank() == Rank::SLOW {
+            self.0.slow_holds_ended.fetch_add(1, Ordering::SeqCst);
+            self.0.spares_lockers.store(false, Ordering::SeqCst);
+        }
         self.set_rank(Rank::LAST);
         if self.0.stamp_floor.swap(0, Ordering::SeqCst) != 0 {
             self.0.stamped.notify_waiters();

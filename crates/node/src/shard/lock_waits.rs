@@ -24,6 +24,7 @@ use crate::{
     rpc::{
         message::{Reply, Request},
         peers::Peers,
+        place::{Wait, Waiter},
         plan::Part,
         refusal::{Cause, Refusal},
     },
@@ -39,6 +40,19 @@ const FIRM_TERM: Duration = Duration::from_secs(20);
 
 /// For so long a change waits for a row that only lingers with another transaction. In PostgreSQL it would not wait at all.
 const LINGERING_TERM: Duration = Duration::from_secs(5);
+
+fn patience_for(part: &Part, wanted: &Wanted) -> Duration {
+    match (wanted.if_locked, wanted.timeout.map_or(part.terms.lock_timeout, NonZeroU32::new)) {
+        (IfLocked::Wait, limit) => {
+            limit.map_or(Duration::MAX, |millis| Duration::from_millis(millis.get().into()))
+        }
+        _ => NOWAIT_GRACE,
+    }
+}
+
+fn timeout_of(part: &Part) -> Option<Duration> {
+    part.statements.iter().map(|statement| statement.timeout.unwrap_or(Duration::MAX)).max()
+}
 
 pub struct LockWaits {
     shared: Arc<Shared>,
@@ -72,17 +86,9 @@ impl LockWaits {
             Target::Table(table) => ListedLock::Table(shard.id.0.clone(), table, wanted.mode),
             Target::Row(_) | Target::Busy(_) => ListedLock::Rows,
         };
-        let patience =
-            match (wanted.if_locked, wanted.timeout.map_or(part.terms.lock_timeout, NonZeroU32::new)) {
-                (IfLocked::Wait, limit) => {
-                    limit.map_or(Duration::MAX, |millis| Duration::from_millis(millis.get().into()))
-                }
-                _ => NOWAIT_GRACE,
-            };
+        let (patience, timeout) = (patience_for(part, wanted), timeout_of(part));
         let (began, since, mut next_search) = (self.host.now(), self.host.wall_micros(), DEADLOCK_TIMEOUT);
         let since = since + if is_for_replay && pages::active_format() >= 13 { GIVES_WAY } else { 0 };
-        let timeout =
-            part.statements.iter().map(|statement| statement.timeout.unwrap_or(Duration::MAX)).max();
         let waiting = self.shared.front.waits().begin(self.host.random());
         let waiter = Party { process: part.terms.process, transaction: Some(holder.transaction.0) };
         // A survey that showed a deadlock, which the next must confirm.
@@ -170,6 +176,32 @@ impl LockWaits {
             }
             self.host.timeout(TICK.min(patience - waited), granted.notified()).await;
         }
+    }
+
+    /// For one who has just been granted a lock. A writer that has the shard's lock may have looked before that, and would
+    /// commit over it. Returns false if that writer is still at work when `wanted` may be waited for no longer.
+    pub async fn outwait_writer(
+        &self,
+        shard: &Shard,
+        part: &Part,
+        wanted: Option<Wanted>,
+    ) -> Result<bool, Cause> {
+        let (began, writer, wait) =
+            (self.host.now(), shard.lock.slow_holds_ended(), Wait::new(Waiter::Alone));
+        let is_over = shard.lock(&self.host, wait).await.is_ok();
+        let Some(wanted) = wanted.filter(|_| !is_over) else { return Ok(true) };
+        // As the database's other writers are, it is told to try again, and before its statement times out.
+        let longest = wait.to_finish().patience.min(timeout_of(part).unwrap_or(Duration::MAX) / 4 * 3);
+        while shard.lock.slow_write() == Some(writer) {
+            let waited = self.host.now() - began;
+            if wanted.if_locked != IfLocked::Skip && waited >= patience_for(part, &wanted) {
+                return Ok(false);
+            } else if waited >= longest {
+                return Err(Cause::LockBusy);
+            }
+            self.host.sleep(TICK).await;
+        }
+        Ok(true)
     }
 
     /// The word that it had ended may have been lost. Its session's next transaction would then seem to wait for itself.

@@ -126,7 +126,9 @@ impl Job {
         let (Executed { tip: base, mut ran, mut change }, era) = *self.rehearsal.take()?;
         // One of its rows may have been locked since.
         if shard.row_locks.get().is_some_and(|locks| locks.has_others_than(self.part.interactive))
-            && (!self.is_slow() || ran.image.is_none() || may_pass_a_lock(shard, &self.part, &ran.footprint))
+            && (!self.is_slow()
+                || ran.image.is_none()
+                || may_pass_a_lock(shard, &self.part, self.goal, &ran.footprint))
         {
             return None;
         }

@@ -1,6 +1,6 @@
 //! Finding a shard in memory, or rebuilding it when it is first asked for.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class, envelope::Corrupt};
 use futures::future::{Either, select};
@@ -18,6 +18,7 @@ use super::{
     claims::{ATTEMPTS, Groups, NotClaimed, Purpose},
     expires::Expires,
     group::Group,
+    row_locks::RowLocks,
     snapshots::Snapshotter,
     state::{Shard, database_in},
     storage::Snapshotted,
@@ -117,6 +118,21 @@ impl Shards {
 
     pub fn open_in(&self, group: &Group) -> Vec<Arc<Shard>> {
         group.state.lock().directory.records.keys().filter_map(|id| self.get(id)).collect()
+    }
+
+    /// Those of a group's `open` shards, and those that came with it and whose shards are not open.
+    pub fn locks_in(&self, group: &Group, open: &[Arc<Shard>]) -> BTreeMap<ShardId, Arc<RowLocks>> {
+        let mut locks = self.bequests.locks_in(group.id, group.epoch);
+        locks.extend(open.iter().filter_map(|it| Some((it.id.clone(), it.row_locks.get()?.clone()))));
+        locks
+    }
+
+    /// Whether we have been sent locks on a shard, and are still finding out whether its group is ours.
+    pub fn is_inheriting(&self) -> bool {
+        self.bequests.shards().iter().any(|id| {
+            self.groups.get(id.group()).is_none_or(|group| !group.is_won.initialized())
+                && matches!(self.slots.read().get(id), Some(Slot::Opening(it)) if !it.initialized())
+        })
     }
 
     /// Forgets a group and its open `shards`, once the next lease exists.

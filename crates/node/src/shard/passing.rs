@@ -56,13 +56,15 @@ pub fn locking(shard: &Shard, part: &Part, goal: Goal, passing: Option<&Passing>
 }
 
 /// Whether work that has been done already may have touched what another transaction has locked by now.
-pub fn may_pass_a_lock(shard: &Shard, part: &Part, footprint: &Footprint) -> bool {
-    // A load is not done again on a mere suspicion.
-    let may_change_rows = |it: &Statement| it.may_write() && !it.copies_in() && it.slice().is_none();
+pub fn may_pass_a_lock(shard: &Shard, part: &Part, goal: Goal, footprint: &Footprint) -> bool {
+    // On a mere suspicion a load is done again only to commit it, and not for each step that follows it.
+    let may_change_rows =
+        |it: &Statement| it.may_write() && it.slice().is_none() && (goal == Goal::Commit || !it.copies_in());
     let (by, unlisted) = (claimant(part, Goal::Commit), footprint.tables_of_unlisted_rows());
+    let mut wanted = footprint.locks().chain(footprint.locks_over_unlisted_rows());
     shard.row_locks.get().filter(|locks| locks.has_others_than(part.interactive)).is_some_and(|locks| {
         locks.has_rows_locked_in(unlisted, by) && part.all_statements().any(may_change_rows)
-            || footprint.locks().any(|it| it.if_locked != IfLocked::Skip && locks.is_taken(by, &it))
+            || wanted.any(|it| it.if_locked != IfLocked::Skip && locks.is_taken(by, &it))
     })
 }
 

@@ -3,7 +3,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicU16, AtomicU32, Ordering::Relaxed},
@@ -27,7 +27,7 @@ use crate::{
     cluster::court::Court,
     health::Health,
     rpc::{
-        message::Request,
+        message::{Reply, Request},
         peers::Peers,
         refusal::{Cause, Refusal},
     },
@@ -287,20 +287,78 @@ impl Placement {
         strain::excess(ours, is_swamped, groups.collect(), others.collect(), || self.host.random()).collect()
     }
 
-    /// Takes no more groups, and gives away those that are in use or listened to, busiest first.
+    /// Takes no more groups, and gives away those that are in use or listened to, and those that were on their way.
     pub async fn hand_everything_over(self: &Arc<Self>) {
         // Requests would otherwise find us by way of each shard's next home, and so depend on that node too.
         let held = Vec::from_iter(self.shards.groups.held().iter().map(|group| group.id));
         let tell = |&node| self.peers.ask_promptly(node, Request::Holding(self.me, held.clone()));
         join_all(self.members.roster().live.keys().map(tell)).await;
         self.peers.begin_to_leave().await;
+        let (ends, mut tried, mut more_may_come) = (self.host.now() + LEAVE_WITHIN, BTreeSet::new(), true);
+        while self.host.now() < ends {
+            let mut groups = self.groups_in_use();
+            groups.retain(|it| tried.insert((it.group.id, it.group.epoch)));
+            if !groups.is_empty() {
+                self.hand_over_by(ends, groups).await;
+            } else if !more_may_come {
+                return;
+            } else if self.expects_a_group().await {
+                self.host.sleep(TICK).await;
+            } else {
+                more_may_come = false;
+            }
+        }
+    }
+
+    /// A peer is about to begin a handover to us.
+    pub fn agree_to_take(&self) -> Result<(), Cause> {
+        let mut agreed_at = self.handovers.underway.agreed_at.lock();
+        if self.members.is_leaving() {
+            return Err(Cause::Moving);
+        }
+        *agreed_at = Some(self.host.now());
+        Ok(())
+    }
+
+    pub fn may_give_to(&self, node: IncarnationId) -> bool {
+        self.handovers.underway.may_give_to(&self.members, node)
+    }
+
+    /// Whether a handover that we agreed to before we began to leave may yet land.
+    async fn expects_a_group(&self) -> bool {
+        let Some(agreed_at) = *self.handovers.underway.agreed_at.lock() else { return false };
+        let is_on_its_way = if pages::active_format() >= 13 {
+            let ask = |&node| self.peers.ask_promptly(node, Request::MayGive(self.me));
+            let replies = join_all(self.members.roster().live.keys().map(ask)).await;
+            replies.iter().any(|reply| matches!(reply, Some(Reply::MayGive(true))))
+        } else {
+            // The last release cannot be asked.
+            self.host.now() - agreed_at < SETTLES_IN
+        };
+        is_on_its_way || self.shards.is_inheriting()
+    }
+
+    /// Busiest first. Those who listen to a group that has just come may not have found us yet.
+    fn groups_in_use(&self) -> Vec<Active> {
         let now = self.host.now();
         let mut groups = self.active_groups(now);
         groups.sort_by_key(|it| Reverse(it.work.rate as u32));
-        let mut listened_to = self.handovers.notifier.listened_to(now);
-        groups.iter().for_each(|it| _ = listened_to.remove(&it.group.id));
-        let idle = listened_to.into_iter().filter_map(|id| self.shards.groups.get(id));
+        let active = BTreeSet::from_iter(groups.iter().map(|it| it.group.id));
+        let listened_to = self.handovers.notifier.listened_to(now);
+        let is_needed = |group: &Arc<Group>| {
+            let was_given = matches!(group.lease.arrival, Arrival::HandedOver | Arrival::ForLoad);
+            listened_to.contains(&group.id)
+                || was_given
+                    && (now - group.arrived_at < LATELY || !self.shards.locks_in(group, &[]).is_empty())
+        };
+        let idle =
+            self.shards.groups.held().into_iter().filter(|it| !active.contains(&it.id) && is_needed(it));
         groups.extend(idle.map(|group| Active { group, work: Work::default(), shards: 1 }));
+        groups
+    }
+
+    /// Begins no handover after `ends`.
+    async fn hand_over_by(&self, ends: Instant, groups: Vec<Active>) {
         let leave = |group: Arc<Group>| async move {
             // A rewind can spoil an attempt.
             for attempt in 0..3 {
@@ -316,7 +374,7 @@ impl Placement {
             }
         };
         // One that was dropped half way would be served by nobody until we had gone.
-        let mut in_time = groups.into_iter().take_while(|_| self.host.now() - now < LEAVE_WITHIN);
+        let mut in_time = groups.into_iter().take_while(|_| self.host.now() < ends);
         let (mut moving, mut shards_moving, mut at_once) = (FuturesUnordered::new(), 0, FEWEST_AT_ONCE);
         let timed = |Active { group, shards, .. }| {
             let (began, left) = (self.host.now(), leave(group));

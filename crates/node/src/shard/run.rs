@@ -325,7 +325,7 @@ impl Runner {
         // Running them again is how it comes to wait for a row that has been locked since.
         let is_clear = |overlay: &Image| {
             let owed = sql::Owed::of(overlay).filter(|_| locking.is_taken.is_some());
-            !owed.is_some_and(|owed| may_pass_a_lock(shard, part, &owed.footprint))
+            !owed.is_some_and(|owed| may_pass_a_lock(shard, part, goal, &owed.footprint))
         };
         let overlay = self.pins.overlay_of(part, shard, image).filter(is_clear);
         let pin = part.ran_on.filter(|_| part.has_searched()).and_then(|pin| self.pins.get(pin, shard).ok());

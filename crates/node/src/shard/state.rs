@@ -58,7 +58,7 @@ pub struct Shard {
     pub staging: Staging,
     pub debt: Debt,
     pub habit: Habit,
-    lock: Arc<Lock>,
+    pub(super) lock: Arc<Lock>,
     /// Made when the first is taken.
     pub row_locks: std::sync::OnceLock<Arc<super::row_locks::RowLocks>>,
     /// Roles that may only read the database queue here, so that at most one of them is ahead of a writer.

@@ -30,7 +30,9 @@ pub struct Spill {
     /// Without a folder, sorts stay in memory.
     pub(super) folder: Option<PathBuf>,
     /// How much more its sorts may write there.
-    pub(super) disk_bytes: u64,
+    disk_bytes: u64,
+    /// How much more its spools may, and by what multiple of each commit that grows. `None` if they count as sorts.
+    spool_bytes: Option<(u64, u64)>,
     pub(super) disk_error: Option<io::Error>,
 }
 
@@ -64,12 +66,22 @@ impl PageStore {
             free: FreeLeaves { bits, shortfall: 0, next_trunk: btree::first_free_trunk(&image.0.header) },
             folder: self.folder.clone(),
             disk_bytes,
+            spool_bytes: None,
             disk_error: None,
         })
     }
 }
 
 impl Spill {
+    /// Gives its [spools](crate::Spool) a limit of their own: so many `times` these `bytes` and all that it commits.
+    pub fn count_spools_apart(&mut self, times: u64, bytes: u64) {
+        self.spool_bytes = Some((times * bytes, times));
+    }
+
+    pub(super) fn room(&mut self, is_for_spool: bool) -> &mut u64 {
+        self.spool_bytes.as_mut().filter(|_| is_for_spool).map_or(&mut self.disk_bytes, |(left, _)| left)
+    }
+
     /// Does `work` on this thread. Also returns the last image committed, from which the run's result descends.
     pub fn during<T>(self, work: impl FnOnce() -> T) -> io::Result<(T, Image)> {
         SPILL.set(Some(self));
@@ -115,6 +127,9 @@ impl Spill {
             let delta = image.delta_from(&self.committed);
             let Some(committed) = (self.commit)(image, delta) else { return Ok(None) };
             self.committed = committed;
+            if let Some((left, times)) = &mut self.spool_bytes {
+                *left += *times * (unused.len() * PAGE_SIZE) as u64;
+            }
         }
         let (page_count, header) = (draft.page_count, draft.header);
         Ok(Some((Version { page_count, header, ..overwritten(&self.committed, &kept) }, kept.len())))

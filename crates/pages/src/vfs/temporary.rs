@@ -16,6 +16,7 @@ pub struct Temporary {
     /// Of each block, with zeros beyond the length. `None` for one that was never written.
     checksums: Vec<Option<u64>>,
     length: u64,
+    is_spool: bool,
 }
 
 /// Each block that a range touches, with the range's part of the block, and of itself.
@@ -37,7 +38,7 @@ impl Temporary {
     /// `None` unless this thread's run spills, and the node has a disk that works.
     pub fn create() -> Option<Self> {
         let file = Spill::with(|spill| tempfile::tempfile_in(spill.folder.as_ref()?).ok())??;
-        Some(Self { file, checksums: Vec::new(), length: 0 })
+        Some(Self { file, checksums: Vec::new(), length: 0, is_spool: false })
     }
 
     pub fn len(&self) -> u64 {
@@ -66,8 +67,10 @@ impl Temporary {
     pub fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Refusal> {
         account::spend_on(bytes.len())?;
         let growth = (offset + bytes.len() as u64).saturating_sub(self.length);
-        let room =
-            Spill::with(|spill| spill.disk_bytes.checked_sub(growth).map(|left| spill.disk_bytes = left));
+        let room = Spill::with(|spill| {
+            let room = spill.room(self.is_spool);
+            room.checked_sub(growth).map(|left| *room = left)
+        });
         room.flatten().ok_or_else(|| fail(io::ErrorKind::QuotaExceeded.into()))?;
         self.length += growth;
         self.checksums.resize((self.length as usize).div_ceil(BLOCK_BYTES), None);
@@ -97,7 +100,7 @@ pub struct Spool(Temporary);
 impl Spool {
     /// `None` unless this thread's run spills, and the node has a disk that works.
     pub fn create() -> Option<Self> {
-        Temporary::create().map(Self)
+        Temporary::create().map(|file| Self(Temporary { is_spool: true, ..file }))
     }
 
     /// Returns where they are.
@@ -109,5 +112,12 @@ impl Spool {
     pub fn read(&self, place: Range<u64>) -> Option<Vec<u8>> {
         let mut bytes = vec![0; (place.end - place.start) as usize];
         self.0.read(place.start, &mut bytes).ok().map(|()| bytes)
+    }
+}
+
+/// Each statement of a trigger has a spool of its own.
+impl Drop for Spool {
+    fn drop(&mut self) {
+        Spill::with(|spill| *spill.room(true) += self.0.len());
     }
 }

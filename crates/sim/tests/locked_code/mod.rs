@@ -2,7 +2,9 @@
 
 mod claims;
 mod cycles;
+mod leavers;
 mod sequences;
+mod slow_writers;
 
 use futures::join;
 use lab::client::{Connection, Login};

@@ -391,7 +391,7 @@ impl Binder<'_> {
         }
         let known = self.view_sources.iter().find(|source| source.written == *written);
         if let Some(table) = system::table(written, self.path_of_text()).filter(|_| known.is_none()) {
-            if !table.is_readable() {
+            if !table.is_readable() && !self.is_stored_text() {
                 return refuse(format_args!("the system table {name}"));
             }
             let handles = self.system_handles(table)?;

@@ -244,6 +244,7 @@ impl Binder<'_> {
         Ok(Link {
             key: key.clone(),
             is_cast,
+            parent_locked_as: self.catalog.locked_as(parent),
             parent_locator: locator.iter().map(|value| value.ty).collect(),
             parent_exists: exists(
                 &join(locator.iter().map(|value| &value.sql), ", "),

@@ -48,6 +48,11 @@ impl Footprint {
         &self.unlisted
     }
 
+    /// The least that it wants of those tables, even if it has only referred to them.
+    pub fn locks_over_unlisted_rows(&self) -> impl Iterator<Item = Wanted> {
+        self.unlisted.iter().map(|&table| Wanted::on_table(table, Mode::RowShare, IfLocked::Wait))
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.count == 0 && self.written.is_empty() && self.trace.is_empty()
     }

@@ -161,13 +161,13 @@ impl Changer<'_> {
             (locks.heeds_changes(), locks.locking.listing != crate::locks::Listing::Taken)
         };
         if !is_heeded {
-            connection.context().locks.footprint.omit_rows_of(link.key.parent);
+            connection.context().locks.footprint.omit_rows_of(link.parent_locked_as);
         } else if let Some(parent) = self.runner.first(&link.parent_exists, Inputs::of(child), types)? {
             let is_deferred =
                 is_open && link.key.deferrable && self.is_deferred(link.key.id, link.key.deferred)?;
             let key = types.iter().zip(&parent).map(|(ty, value)| ty.to_cell(value));
             connection.context().locks.note_reference(
-                link.key.parent,
+                link.parent_locked_as,
                 key,
                 is_deferred.then_some(link.key.id),
             );

@@ -210,8 +210,8 @@ pub fn shelve(name: &str, context: &mut Context) -> Result<Range<usize>> {
         return Ok(handles.clone());
     }
     let table = ALL.iter().find(|table| table.name == name).expect("plans name only tables that exist");
-    let rows = table.rows.map(|rows| rows(context)).unwrap_or_default();
-    let handles = shelve_rows(&table.columns, rows, context)?;
+    let Some(rows) = table.rows else { return syntax::refuse(format_args!("the system table {name}")) };
+    let handles = shelve_rows(&table.columns, rows(context), context)?;
     context.shelf.system.push((table.name, handles.clone()));
     Ok(handles)
 }

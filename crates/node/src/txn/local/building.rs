@@ -33,6 +33,9 @@ use crate::{
 const LARGE_BYTES: u64 = 32 << 20;
 /// What is built, and what is sorted for it, may each be this many times the size of the database.
 const MOST_GROWTH: u64 = 4;
+/// The same for the rows that wait for the end of a COPY, as the database grows. Each may wait once for its triggers, and
+/// once for each key.
+const MOST_SPOOLED: u64 = 64;
 
 /// The ways to run a write, each for one that has outgrown the last.
 #[derive(Clone, Copy, PartialEq)]
@@ -102,6 +105,9 @@ impl LocalTransactions {
         let thread = self.runner.await_thread(part.tenant()).await;
         let lock = shard.lock(&self.host, Wait::new(Waiter::Alone).to_finish()).await?;
         lock.set_rank(Rank::SLOW);
+        if !part.all_statements().any(|statement| statement.copies_in()) {
+            lock.spare_lockers();
+        }
         self.writer.await_light_tip(shard).await;
         let mut tip = shard.tip(self.host.now())?;
         let (image, limits) = (tip.state.clone(), part.terms.limits);
@@ -116,8 +122,11 @@ impl LocalTransactions {
         };
         let mut effort = Effort::default();
         effort.moves_table = way == Way::MovingTable;
-        effort.spill =
-            Some(self.shared.pages.spill(&image, limits.temp_file_limit.unwrap_or(most_bytes), commit));
+        let mut spill = self.shared.pages.spill(&image, limits.temp_file_limit.unwrap_or(most_bytes), commit);
+        if limits.temp_file_limit.is_none() {
+            spill.count_spools_apart(MOST_SPOOLED, image.bytes_in_use().max(LARGE_BYTES));
+        }
+        effort.spill = Some(spill);
         let mut run =
             Box::pin(self.runner.run_on(Some(thread), shard, &image, part, Goal::Commit, &mut effort));
         loop {

@@ -14,7 +14,6 @@ use values::SqlState;
 use super::Overlays;
 use crate::{
     rpc::{
-        place::{Wait, Waiter},
         plan::{Goal, Part},
         refusal::{Cause, Refusal},
     },
@@ -91,7 +90,7 @@ impl Overlays {
             (Attempt(Some(holder), step, Set::default()), Set::default(), false);
         // An earlier try may have found this snapshot too old for these, and then stopped on a newer one for want of something else.
         let unchecked = if checks_all { holder.asked_since(step) } else { Set::default() };
-        let mut takes_turns_in = Set::default();
+        let (mut takes_turns_in, mut first_relied_on) = (Set::default(), None);
         let first_tentative = all.len().saturating_sub(ran.short.as_ref().map_or(0, |it| it.tentative));
         for (at, (index, wanted)) in all.into_iter().enumerate() {
             match holder.ask(by, &wanted, step) {
@@ -123,15 +122,22 @@ impl Overlays {
             }
             // Those who take turns by a lock count on seeing what the last has done, even if it keeps no writer out.
             takes_turns_in.extend(wanted.mode.excludes(wanted.mode).then_some(wanted.table));
-            relied_on.extend(
-                (wanted.mode.stops_writers() || wanted.mode.excludes(wanted.mode)).then_some(wanted.target),
-            );
+            if wanted.mode.stops_writers() || wanted.mode.excludes(wanted.mode) {
+                relied_on.insert(wanted.target);
+                first_relied_on.get_or_insert((index, wanted));
+            }
         }
         if holder.is_broken() {
             return Err(Cause::PinLost.into());
-        } else if has_waited || !relied_on.is_empty() {
-            // A writer that has the shard's lock may have looked before we asked. If it is too slow to wait for, COMMIT will tell.
-            drop(shard.lock(&self.host, Wait::new(Waiter::Alone)).await);
+        } else if (has_waited || !relied_on.is_empty())
+            && !self.runner.lock_waits.outwait_writer(shard, part, first_relied_on.map(|it| it.1)).await?
+            && let Some((index, wanted)) = first_relied_on
+        {
+            // Another run would find the row free, so no handler can be given this error.
+            return match answers[index].guarded {
+                None => Ok(Taken::Refused(index, wanted.refusal())),
+                Some(_) => Err(Cause::LockBusy.into()),
+            };
         }
         let tip = shard.tip(self.host.now())?;
         if !relied_on.is_empty() {
