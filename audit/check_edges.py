@@ -35,7 +35,8 @@ CASES = {  # What a run of each course must have come across.
     "gray": [*USUAL_CASES, "loads in one database", "loads across databases", "watched"],
     "bystanders": [*USUAL_CASES, "watched", "bystanders' payments"],
 }
-LONGEST_OUTAGE, LONGEST_STALL = 20, 1  # Seconds.
+LONGEST_OUTAGE = {"gray": 20, "bystanders": 3}  # Seconds, by course.
+LONGEST_STALL = 1
 QUICKEST_BUCKET = 0.02
 
 
@@ -229,7 +230,7 @@ class Checker(check.Checker):
 
     def check_watches(self):
         """A watcher waits from its first try until one commits, however many are refused on the way."""
-        tries = collections.defaultdict(list)
+        course, tries = self.record["course"], collections.defaultdict(list)
         for name, transaction in self.transactions.items():
             tries[name.split("#")[0]].append(transaction)
         for event in (event for event in self.record["events"] if "watchers" in event):
@@ -239,7 +240,7 @@ class Checker(check.Checker):
                 is_bystander = set(databases) <= set(event["spared"])
                 self.counts["watched"] += 1
                 self.counts["bystanders' payments"] += is_bystander and len(databases) > 1
-                name, bar = ("stall", LONGEST_STALL) if is_bystander else ("outage", LONGEST_OUTAGE)
+                name, bar = ("stall", LONGEST_STALL) if is_bystander else ("outage", LONGEST_OUTAGE[course])
                 longest[name] = max(longest[name], round(wait, 2))
                 if wait > bar:
                     self.fail(name, f"{event['fault']}: {watcher} waited {wait:.2f} s for {databases}")

@@ -229,7 +229,7 @@ def watch_forgeries(record, truth):
             transactions=[t | {"outcome": "unknown"} if t["id"] in refused else t for t in record["transactions"]],
         )
 
-    yield "outage", "a database is out for too long", refused_for(LONGEST_OUTAGE, False)
+    yield "outage", "a database is out for too long", refused_for(LONGEST_OUTAGE[record["course"]], False)
     if event["spared"]:
         yield "stall", "a bystander is refused for too long", refused_for(LONGEST_STALL, True)
     yield "coverage", "a fault strikes nothing", forged(event, hits=[0])

@@ -201,7 +201,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [Healthy nodes are replaced, and storms only count it](bug-healthy-nodes-are-replaced.md) | open |
 | failover | [Waits that miss their bars on a busy host](bug-waits-on-a-busy-host.md) | open |
 | failover | [Restarts on a narrow bucket, and on one partition](restarts-on-a-narrow-bucket.md) | open |
-| bucket | [A racing clock floods a scarce bucket](bug-a-racing-clock-floods-a-scarce-bucket.md) | open |
 | storage | [A COPY of scattered keys outgrows its node](bug-a-spilling-copy-kept-unchanged-pages.md) | open |
 | storage | [A tiny node outgrows its memory](bug-a-tiny-node-outgrows-its-memory.md) | open |
 | storage | [Cases that the fixes for damage and erasure left](bug-what-damage-and-size-still-keep.md) | open |
@@ -276,9 +275,11 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [A lost listing passed for a slow one, and three smaller failures](bug-a-lost-listing-passed-for-a-slow-one.md) | fixed |
 | failover | [In a cluster of two, one slow link could stop payments for as long as it lasted](bug-a-pairs-slow-link-stopped-payments.md) | fixed |
 | failover | [A racing clock is believed when the bucket's clock leaps](bug-a-racing-clock-and-a-leap-of-the-buckets.md) | fixed |
+| failover | [A node whose port refused was replaced again and again](bug-a-refusing-port-cost-a-life-a-second.md) | fixed |
 | failover | [A silent voter stranded a payment after an overload](bug-a-silent-voter-stranded-a-payment.md) | fixed |
 | failover | [A slow node went on sealing a term that was sealed](bug-a-slow-sealer-went-on-alone.md) | fixed |
 | failover | [A node that restarted on a slow path kept its databases out for over 20 s](bug-a-slow-start-was-followed-by-a-whole-stall.md) | fixed |
+| failover | [A starved node was suspected a turn or two late](bug-a-starved-node-was-suspected-late.md) | fixed |
 | failover | [While the bucket's clock stood still, two vanished nodes kept their databases for two minutes](bug-a-stopped-bucket-clock-kept-dead-nodes.md) | fixed |
 | failover | [A node that woke after it was replaced ran abandoned writes](bug-a-woken-node-ran-abandoned-writes.md) | fixed |
 | failover | [An owner whose creates all got 409 kept its databases](bug-conflicts-keep-a-stuck-owner.md) | fixed |
@@ -295,11 +296,14 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [A node that ran for a moment now and then kept its databases](bug-stuttering-node-keeps-its-databases.md) | fixed |
 | failover | [The busiest database's owner is replaced for being busy](bug-the-busiest-databases-owner-is-replaced-for-being-busy.md) | fixed |
 | failover | [The cluster's clock stopped with its heartbeats](bug-the-clock-stopped-with-the-heartbeats.md) | fixed |
+| failover | [The ends of a line of nodes could not reach each other](bug-the-ends-of-a-line-could-not-talk.md) | fixed |
+| failover | [Throttled heartbeats hid the dead, and condemned the living](bug-throttled-heartbeats-hid-the-dead.md) | fixed |
 | failover | [Work waited for a node that had none, and for a listing that it did not need](bug-work-waited-for-a-node-that-had-none.md) | fixed |
 | bucket | [A failed renewal of credentials failed requests](bug-a-failed-renewal-of-credentials-failed-requests.md) | fixed |
 | bucket | [On a narrow link, a load outran its segments and snapshots](bug-a-load-outran-its-segments-and-snapshots.md) | fixed |
 | bucket | [A lost listing was waited for as if it were slow](bug-a-lost-listing-was-waited-for.md) | fixed |
 | bucket | [A lost upload was not repeated for 19 s, though the link had become wide again](bug-a-lost-upload-waited-on-a-wide-link.md) | fixed |
+| bucket | [A racing clock floods a scarce bucket](bug-a-racing-clock-floods-a-scarce-bucket.md) | fixed |
 | bucket | [An old sounding of the link holds back a lost upload](bug-an-old-sounding-holds-back-a-lost-upload.md) | fixed |
 | bucket | [A bucket without order was accepted, and a wrong setting was called unreachable](bug-an-unsound-bucket-was-accepted.md) | fixed |
 | bucket | [Copies of uploads kept one server of the bucket overloaded](bug-copies-of-uploads-keep-a-server-overloaded.md) | fixed |

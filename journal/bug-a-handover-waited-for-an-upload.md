@@ -18,6 +18,7 @@ Kind: bug. Area: ownership. Status: fixed.
 
 **Cost.** A group that is being loaded over a narrow link stays where it is until there is a gap in the load.
 
-**What is left.** If an upload begins between the check and the stop, the group pauses until the deadline. At a node that is leaving, that can be 10 s, three times over.
+**What the second got wrong.** If an upload began between the check and the stop, the group paused until the deadline. Under a load with no gaps, a leaving node stopped a neighbour for 6 s.
+Now, after half a second, only the database that is uploading stays stopped, and the rest serve until it has finished. `a_leaving_node_stops_no_neighbour_of_a_load` failed in all 16 seeds before.
 
 **Test.** The story `a_handover_does_not_wait_for_a_neighbours_upload`, which failed in 17 seeds of 30, and `a_group_moves_though_its_manifests_are_slow`, which failed in all 30.

@@ -11,6 +11,14 @@ While every request about a node's log fails, its databases are refused. In the 
 **If the owner has died, nothing can be done with one copy of the log.** Take two runs that differ only in whether it acknowledged one more commit. That commit is in its log and nowhere else, so a successor sees the same in both, and any answer is wrong in one.
 The cure is to store each batch under two prefixes before acknowledging it. That doubles a commit's PUTs, and a bucket does not say which prefixes share a server.
 
+**The [copies of format 13](a-copy-of-each-batch.md) do not help.** Each lies beside its position, so that one listing shows both. Moving them would not be enough:
+
+- A batch counts once any two objects hold it, and both may be positions. Recovery from either folder alone needs every batch in both, so a commit would wait for the slower server, and stop if either died.
+- Two successors that each reached one folder would seal different ends. They agree by creating one truncation point, whose server can be the dead one. To agree without any one server takes a majority of three.
+- A server has a share of all keys, and leases, manifests and pages are each under one prefix too. Its databases would wait for those.
+
+So the cure is a replicated store on top of the bucket, on servers that the bucket does not name. We did not build it.
+
 **If the owner lives,** it has the state, and could store snapshots elsewhere. But its unanswered batches may have landed, with prepares in them, so a handover waits for the log to settle. A handover that disowns them is not built.
 
 The test is `known_bug_a_log_on_a_dead_server_keeps_its_databases_out`.
@@ -22,9 +30,12 @@ While every request under `nodes/` fails, survivors take a dead node's databases
 Joining cannot skip that folder. A node that peers cannot list passes for gone, and one that has not listed the time marks could stamp a write within a moment that a client has been told.
 A second folder would be a change of format, in which every join and every `now()` needs both or a majority of three. It is not built.
 
-The test is `known_bug_no_node_joins_while_heartbeats_are_refused`.
+Peers cannot vouch for a newcomer either. If they then died, and the folder came back, a fresh node would find no trace of it, and tell the time without it. `SELECT now()` is refused for the same reason: its mark must be where every later node looks.
+Running nodes [no longer need the folder](bug-throttled-heartbeats-hid-the-dead.md) to tell the dead from the living.
+
+The tests are `known_bug_no_node_joins_while_heartbeats_are_refused` and `known_bug_no_time_is_told_while_heartbeats_are_refused`.
 
 ## A swamped owner
 
 A node that its own work makes late is not replaced, since the work would swamp its successor. Its clients are bounded by their requests' deadline.
-With a twelfth of its time left, each of 120 readers had every reply within 5 s, and none was refused for 20 s: `a_swamped_owner_answers_or_refuses_within_five_seconds`. That needed no change, and has not been tried on real processes.
+With a twelfth of its time left, each of 120 readers had every reply within 5 s, and none was refused for 20 s: `a_swamped_owner_answers_or_refuses_within_five_seconds`. Writes and payments through every node commit within 20 s, which guarantee 5 now says: `a_swamped_owner_commits_writes_and_payments_within_twenty_seconds`. That needed no change, and has not been tried on real processes.

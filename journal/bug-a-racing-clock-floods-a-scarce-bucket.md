@@ -1,6 +1,6 @@
 # A racing clock floods a scarce bucket
 
-Kind: bug. Area: bucket. Status: open.
+Kind: bug. Area: bucket. Status: fixed.
 
 Found by the simulator, in seed 5956 of `storm_of_errands`.
 
@@ -23,7 +23,9 @@ By a racing clock every request has stalled, so the trials never ended, and kept
 | Both | 100 | **14 of 24** |
 | Both, and observers rest after a trial that they lose. Not kept | 100 | 14 of 24 |
 
-At 100, a heartbeat's own wait for the bucket hid most of the clock's speed. That wait now counts, and ten seeds of ten passed. After other changes had dealt them anew, they did not all pass, so the bug is open at that rate.
-The node's heartbeats, listings and batches still come 15 times too often.
+At 100, a heartbeat's own wait for the bucket hid most of the clock's speed. That wait now counts, and ten seeds of ten passed. After other changes had dealt them anew, they did not all pass: 4 of 100 failed with that rate from the start.
 
-**Tests.** The story `a_clock_races_over_a_scarce_bucket`, at 150, `known_bug_a_racing_clock_floods_a_bucket_of_100_requests_a_second`, and `trials_do_not_pile_up_in_the_buckets_queue`.
+**The rest of the cause.** The node wrote its log 23 to 27 times a second, and each peer 9 to 13. The gap between batches follows the bucket's latency, but only up to 250 ms, which by that clock is 17.
+A node that knows that its clock races now leaves one latency between batches, up to about 250 ms of the bucket's time. None of 200 seeds then failed. Its heartbeats and listings still come too often, and take about 7 requests a second.
+
+**Tests.** The story `a_clock_races_over_a_scarce_bucket`, at 150, `a_racing_clock_does_not_flood_a_bucket_of_100_requests_a_second`, and `trials_do_not_pile_up_in_the_buckets_queue`.

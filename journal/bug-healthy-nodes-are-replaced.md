@@ -26,4 +26,23 @@ The story is `a_trio_with_slow_links_loses_a_node`. A longer form of it failed 1
 One more cause turned up in `a_storm_is_fed`. A session stopped polling its read of the feed while it waited for something else, and that read was in the middle of a GET. The watchdog saw a request that had stalled for 23 s, the observers did better, and the node was replaced twice.
 Any future that was kept and not polled could do the same. A request no longer counts once its caller is 2.5 s late in looking at it: `a_request_whose_answer_nobody_takes_has_not_stalled`.
 
+## Twenty-three more cases
+
+We traced every seed with such a node in 2,400 runs of `storm_of_lasting_faults`, 1,000 of `storm_of_sick_nodes` and 6,000 of `storm`. Fourteen were from before the fixes below, and nine from after.
+
+| Seeds | Cause | State |
+|---|---|---|
+| 1 | A delete hung for everyone, and observers try a PUT in its place | Fixed: a delete is no stalled work. `a_delete_hangs_for_everyone` |
+| 2 | The bucket failed many requests, and a heartbeat was unlucky for 15 s | [Fixed](bug-throttled-heartbeats-hid-the-dead.md) |
+| 1 | A node was replaced before it knew that its links were slow, skipped probation, and convicted the last healthy node | Fixed: probation always looks at links. `an_owners_links_become_very_slow` |
+| 1 | Two observers found a node late, but never at the same instant, so it won the tie in a pair | Fixed: they need not both be waiting |
+| 1 | Its own clock jumped | Miscounted |
+| 7 | The bucket failed many requests, and one node's stayed unlucky while its observers' trials passed | Open. An observer that ignored its good trials then would never replace a node that is truly stuck: `the_only_judge_meets_many_errors` |
+| 4 | One key hung for everyone | Open, as above |
+| 5 | Only a pair was left serving, and its link was slow or cut | Open, as above |
+| 1 | A clock raced behind links of 58 ms, and convicted a peer before its heartbeats had shown the race | Open |
+
+In 1,200 seeds of `storm_of_lasting_faults`, 10 healthy nodes were replaced before and 6 after. In `storm_of_sick_nodes` it was 2 in 400 and 4 in 600. Those samples are too small to show a gain.
+Every open case has two faults, or one that strikes everyone. So `one_lasting_fault_replaces_no_other_node` does fail on it.
+
 **Test.** `known_bug_a_healthy_node_is_replaced`, in `sim/tests/stalls.rs`, sweeps until it finds one.

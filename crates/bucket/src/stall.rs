@@ -134,9 +134,9 @@ impl Drop for Awaited {
 impl Bucket {
     /// To be called when a request is first sent, since its time in our own queue says nothing of the bucket.
     pub(crate) fn await_answer(&self, key: &str, request: &Request) -> Option<Awaited> {
-        // Nobody waits for background work, and peers see for themselves when a heartbeat is not stored.
+        // Nobody waits for background work or for long for a delete, and peers see for themselves when a heartbeat is not stored.
         let is_heartbeat = request.class == Class::Heartbeat && request.verb != Verb::List;
-        if request.class == Class::Background || is_heartbeat {
+        if request.class == Class::Background || request.verb == Verb::Delete || is_heartbeat {
             return None;
         }
         let request =

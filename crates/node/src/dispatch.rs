@@ -166,6 +166,7 @@ impl Handler for Incarnation {
             Notice::Wanted(owner, shard) => self.heir.expect(owner, shard),
             Notice::StandBy(shard, head) => self.standbys.hear(shard, *head),
             Notice::Opened(term) => self.sequencing.hear_of_successor(term),
+            Notice::Alive(node) => self.members.hear_stand_in(node),
             Notice::Unsteady => self.peers.hear_of_hiccups(),
             Notice::RetentionChanged => {
                 let retention = self.shared.retention.clone();

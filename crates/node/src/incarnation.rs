@@ -255,6 +255,8 @@ impl Incarnation {
         host.duty(self.resolver.clone().keep_telling(move |it| peers.tell_all(&Notice::Sealed(it))));
         host.duty(Server::new(&cx, &self.peers, self.clone()).accept_peers());
         host.duty(self.clone().follow_roster());
+        let peers = self.peers.clone();
+        host.duty(self.members.clone().stand_in_for_heartbeats(move || peers.say_alive()));
         host.duty(self.court.clone().testify(Observer::new(&cx, &self.peers, &self.court.watchdog)));
         let heir = self.heir.clone();
         host.duty(self.court.clone().sit(move |suspects| heir.suspect(suspects)));

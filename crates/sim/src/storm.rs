@@ -125,6 +125,17 @@ pub async fn storm_of_lasting_faults(cluster: &Cluster) -> Result<(), Halt> {
     cluster.keep_serving(join_all(faults).map(Ok)).await.map(drop)
 }
 
+/// One of them, aimed at one node. No other may lose its lease.
+pub async fn one_lasting_fault_replaces_no_other_node(cluster: &Cluster) -> Result<(), Halt> {
+    let (dice, length) = (&cluster.dice, cluster.setup.storm);
+    let (fault, node) = (dice.pick(&PARTIAL_FAULTS), cluster.owner(0).ok_or(Halt::Astray)?);
+    cluster.bucket.set_weather(Weather::draw(dice, dice.pick(&[0.0, 0.02])));
+    cluster.workload.start();
+    cluster.sleep(dice.up_to(length / 4)).await;
+    let spared = Vec::from_iter(cluster.alive().into_iter().filter(|&peer| peer != node));
+    cluster.keep_leases_of(&spared, cluster.keep_serving(fault.inflict(cluster, node, length).map(Ok))).await
+}
+
 /// Some verdicts take many nodes.
 pub fn make_room_for_verdicts(setup: &mut Setup) {
     make_faults_last(setup);
@@ -267,6 +278,7 @@ async fn inflict(cluster: &Cluster, fault: Fault, lasts: Duration, climate: Weat
         }
         Fault::Jump => {
             let (ahead, wall_micros) = (dice.any_scale(millis(50), secs(1000)), dice.bits() as i64 >> 32);
+            cluster.note_aimed_at(node);
             cluster.jump_clocks(node, ahead, wall_micros);
         }
         Fault::ShutDown => {

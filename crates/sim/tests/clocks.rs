@@ -21,7 +21,6 @@ fn holds_for(seeds: u64, cluster_of: &str, play: Play) {
     }
 }
 
-/// Each listing of the heartbeats has to read them all.
 #[test]
 #[should_panic(expected = "time marks have piled up")]
 fn known_bug_time_marks_pile_up_while_nothing_can_be_deleted() {
@@ -85,8 +84,7 @@ fn transactions_have_numbers_of_their_own_while_the_buckets_clock_is_stopped() {
 }
 
 #[test]
-#[should_panic(expected = "waited 20")]
-fn known_bug_a_racing_clock_floods_a_bucket_of_100_requests_a_second() {
+fn a_racing_clock_does_not_flood_a_bucket_of_100_requests_a_second() {
     const STORY: &str = "a_clock_races_over_a_scarce_bucket";
     holds_for(200, STORY, |cluster| {
         Box::pin(async move {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use futures::future::{LocalBoxFuture, join, join_all, try_join_all};
+use futures::future::{LocalBoxFuture, join, join_all, try_join, try_join_all};
 use sim::{Cluster, Effect, Halt, Requests, Story};
 
 type Play = fn(&Cluster) -> LocalBoxFuture<'_, Result<(), Halt>>;
@@ -94,21 +94,50 @@ fn known_bug_no_node_joins_while_heartbeats_are_refused() {
     });
 }
 
+#[test]
+#[should_panic(expected = "nobody told the time")]
+fn known_bug_no_time_is_told_while_heartbeats_are_refused() {
+    holds("an_owner_is_killed", |cluster| {
+        Box::pin(async move {
+            let _fault = cluster
+                .bucket
+                .impairments
+                .add(Requests { about: "nodes/", ..Requests::default() }, Effect::Fail);
+            let tells = async || async { cluster.log_in(0).await?.query("SELECT now()").await }.await.is_ok();
+            expect(cluster.until(30 * SECOND, tells).await, "nobody told the time")
+        })
+    });
+}
+
 /// Its own work leaves it a twelfth of its time, so it is not replaced.
+async fn swamp_owner(cluster: &Cluster, lasts: Duration) -> Result<(), Halt> {
+    let mut process = None;
+    cluster.process(cluster.owner(0).ok_or(Halt::Astray)?, |it| process = Some(it.clone()));
+    let (process, ends) = (process.ok_or(Halt::Astray)?, cluster.world.now() + lasts);
+    while cluster.world.now() < ends {
+        process.toil(SECOND * 11 / 100).await;
+        cluster.sleep(SECOND / 100).await;
+    }
+    Ok(())
+}
+
+/// That goes for its own clients too.
+#[test]
+fn a_swamped_owner_commits_writes_and_payments_within_twenty_seconds() {
+    holds("one_database_swamps_its_owner", |cluster| {
+        Box::pin(async move {
+            cluster.sleep(4 * SECOND).await;
+            cluster.keep_serving(swamp_owner(cluster, 45 * SECOND)).await
+        })
+    });
+}
+
 #[test]
 fn a_swamped_owner_answers_or_refuses_within_five_seconds() {
     holds("one_database_swamps_its_owner", |cluster| {
         Box::pin(async move {
             cluster.sleep(4 * SECOND).await;
-            let mut process = None;
-            cluster.process(cluster.owner(0).ok_or(Halt::Astray)?, |it| process = Some(it.clone()));
-            let (process, ends) = (process.ok_or(Halt::Astray)?, cluster.world.now() + 30 * SECOND);
-            let toil = async {
-                while cluster.world.now() < ends {
-                    process.toil(SECOND * 11 / 100).await;
-                    cluster.sleep(SECOND / 100).await;
-                }
-            };
+            let ends = cluster.world.now() + 30 * SECOND;
             let read = async |client: usize| {
                 let mut connection = cluster.log_in_to(client % 4, "d0").await.map_err(|_| Halt::Astray)?;
                 let mut answered_at = cluster.world.now();
@@ -123,7 +152,7 @@ fn a_swamped_owner_answers_or_refuses_within_five_seconds() {
                 }
                 Ok(())
             };
-            join(toil, try_join_all((0..120).map(read))).await.1.map(drop)
+            try_join(swamp_owner(cluster, 30 * SECOND), try_join_all((0..120).map(read))).await.map(drop)
         })
     });
 }

@@ -40,6 +40,8 @@ pub struct State {
     /// How many hedges of writes have been refused since one was answered, and when the last was sent.
     refused_hedges: (u32, Instant),
     pub never_hedges: bool,
+    /// How many seconds our clock gains in one of the bucket's.
+    pub clock_gain: u32,
     pub counts: Counts,
 }
 
@@ -299,7 +301,9 @@ impl State {
     /// When the bucket slows suddenly, its silence says so long before any answer does.
     pub fn batch_gap(&self, now: Instant) -> Duration {
         let silence = self.silence(now).saturating_sub(2 * self.timing.round_trip);
-        self.fair_gap(now).max(silence.min(SLOWEST) / 2)
+        // A clock that races shortens every cap on the gap, and we would take our peers' share.
+        let by_latency = self.timing.present_latency().min(SLOWEST / 4 * self.clock_gain);
+        self.fair_gap(now).max(silence.min(SLOWEST) / 2).max(by_latency)
     }
 
     /// `log_lag` is the age of the log's oldest write. If that is long, the window has yet to hear that it is too wide.

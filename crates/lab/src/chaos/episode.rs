@@ -33,6 +33,8 @@ pub struct Episode {
     pub owners: Option<Vec<Option<usize>>>,
     /// The nodes that were replaced, though every fault was aimed at others.
     pub wrongly_replaced: Vec<usize>,
+    #[serde(skip)]
+    recovery_bar: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -82,9 +84,9 @@ impl Episode {
                 anyhow::Ok(Blow { fault, victim, span: from..rig.workload.now() })
             }
         });
+        let recovery_bar = if let [fault] = faults { fault.recovery_bar(rig.nodes().count()) } else { None };
         let look_again = async {
-            let [fault] = faults else { return None };
-            fault.recovery_bar()?;
+            recovery_bar?;
             sleep(SECOND_LOOK).await;
             rig.owners().await.ok()
         };
@@ -98,12 +100,12 @@ impl Episode {
         let (span, mut after) = (from..rig.workload.now(), lives().await);
         let was_spared = |node| blows.iter().all(|blow| blow.victim.is_some_and(|victim| victim != node));
         after.retain(|&node, life| was_spared(node) && before.get(&node).is_some_and(|first| first != life));
-        Ok(Self { blows, span, owners, wrongly_replaced: after.into_keys().collect() })
+        Ok(Self { blows, span, owners, recovery_bar, wrongly_replaced: after.into_keys().collect() })
     }
 
     /// `None` unless there was one fault, of a kind that has bars.
     pub fn timing(&self, history: &History) -> Option<Timing> {
-        let [Blow { fault, victim: Some(victim), .. }] = self.blows[..] else { return None };
+        let [Blow { victim: Some(victim), .. }] = self.blows[..] else { return None };
         let owners = self.owners.as_ref()?;
         let requests = history.transactions.iter().filter(|request| request.node != victim);
         let overlaps = |from, until| until > self.span.start && from < self.span.end;
@@ -122,7 +124,7 @@ impl Episode {
             alike.map(|request| request.latency()).max().unwrap_or_default()
         };
         Some(Timing {
-            recovery_bar: fault.recovery_bar()?,
+            recovery_bar: self.recovery_bar?,
             recovery: longest(true),
             stall: longest(false),
             answer: slowest(false),

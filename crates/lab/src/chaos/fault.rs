@@ -96,15 +96,16 @@ impl Fault {
     }
 
     /// How soon the victim's databases should serve again, if this is the only fault.
-    pub fn recovery_bar(self) -> Option<Duration> {
+    pub fn recovery_bar(self, nodes: usize) -> Option<Duration> {
         use Fault::*;
-        match self {
-            Kill | EmptyCache | OldCache | CorruptCache | Terminate => Some(Duration::from_secs(5)),
-            ShortPause | LongPause | FrozenPause | Partition | OneWay | BucketCut => {
-                Some(Duration::from_secs(20))
-            }
-            _ => None,
-        }
+        let seconds = match self {
+            Kill | EmptyCache | OldCache | CorruptCache | Terminate => 3,
+            ShortPause | LongPause | FrozenPause | Partition | OneWay | BucketCut if nodes > 2 => 3,
+            // A pair has no third node to say whose fault a silence is.
+            ShortPause | LongPause | FrozenPause | Partition | OneWay | BucketCut => 20,
+            _ => return None,
+        };
+        Some(Duration::from_secs(seconds))
     }
 
     /// Returns when the fault has healed.

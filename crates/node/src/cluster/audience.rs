@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use host::Instant;
 use protocol::{IncarnationId, Roster};
 
-use super::judge::{SILENT_FOR, SLOW_FOR, ring};
+use super::judge::{SLOW_FOR, SUSPECT_FOR, ring};
 use crate::rpc::{
     peers::FEW_PEERS,
     testimony::{Symptom, Testimony},
@@ -34,7 +34,7 @@ impl Audience {
     ) -> Vec<IncarnationId> {
         let may_sequence = |node| is_sequencer(node) || is_soon_in_line(roster, node);
         let makes_suspect = |symptom, time| {
-            symptom == Symptom::CutFromBucket || symptom == Symptom::Silent && time >= SILENT_FOR / 3
+            symptom == Symptom::CutFromBucket || symptom == Symptom::Silent && time >= SUSPECT_FOR
         };
         let concerns_all = testimony
             .findings

@@ -197,8 +197,11 @@ impl Court {
             testimony.findings.retain(|&(node, ..)| observer.observes(node) && !roster.is_cordoned(self.me));
             let gist =
                 Vec::from_iter(reports(&testimony, now).map(|it| (it.subject, it.symptom, it.standing)));
-            let is_urgent = |it: &Complaint| {
-                it.symptom == Symptom::CutFromBucket && it.stuck_for.abs_diff(ABSENT_FOR) < SLOW
+            let is_urgent = |it: &Complaint| match it.symptom {
+                Symptom::CutFromBucket => it.stuck_for.abs_diff(ABSENT_FOR) < SLOW,
+                // It may be long before we run again.
+                Symptom::Starved => it.stuck_for < ABSENT_FOR,
+                _ => false,
             };
             let has_just_counted = |&(_, symptom, time): &Finding| {
                 symptom == Symptom::Silent && (ABSENT_FOR..SILENT_FOR + (now - told_at)).contains(&time)
@@ -341,6 +344,7 @@ impl Court {
         let (now, roster) = (self.host.now(), self.members.roster());
         let (sees_heartbeats, clock_races) =
             (self.members.sees_heartbeats(), self.members.does_our_clock_race());
+        let stood_in_at = self.members.stood_in_at();
         let state = &mut *self.state.lock();
         state.reports.retain(|_, reports| {
             reports.retain(|it| now - it.heard_at < LATELY);
@@ -357,6 +361,7 @@ impl Court {
             now,
             roster: &roster,
             sees_heartbeats,
+            stood_in_at,
             clock_races,
             is_restarting: roster.is_restarting() && now - self.joined_at < LONGEST_OUTAGE,
             is_unsteady: !self.peers.longest_hiccup().is_zero(),

@@ -15,7 +15,9 @@ use crate::rpc::testimony::{
 };
 
 const OBSERVERS: usize = 5;
-/// A node that does nothing at all for this long is replaced, if it is the only one.
+/// A node that does nothing at all for this long is sent no work, if it is the only one.
+pub const SUSPECT_FOR: Duration = Duration::from_millis(500);
+/// After this long it is replaced.
 pub const ABSENT_FOR: Duration = Duration::from_millis(1200);
 /// No healthy node is silent for this long, even in a restart or on a machine that keeps stalling.
 pub const SILENT_FOR: Duration = Duration::from_millis(1500);
@@ -50,6 +52,8 @@ pub struct Circumstances<'a> {
     pub roster: &'a Roster,
     /// Whether our listings would show a heartbeat that had changed.
     pub sees_heartbeats: bool,
+    /// When a write to our log last stood in for them, and so showed that nobody had replaced us.
+    pub stood_in_at: Option<Instant>,
     /// Whether our waits are far shorter than they seem, by the bucket's clock.
     pub clock_races: bool,
     /// Whether most nodes have just been started, and so are busier than they will be.
@@ -122,10 +126,10 @@ pub fn is_widespread(symptom: Symptom, others: usize, roster: &Roster) -> bool {
     }
 }
 
-/// The nodes that keep several observers waiting, so that the slow links are their own.
+/// The nodes that keep several observers waiting, so that the slow links are their own. They need not all be waiting now.
 pub fn outvoted(reports: &[Report], now: Instant) -> impl Iterator<Item = IncarnationId> {
     let mut accusers = BTreeMap::<_, usize>::new();
-    let accuses = |it: &&Report| it.symptom == Late && !it.stuck_for.is_zero() && now - it.heard_at < FRESH;
+    let accuses = |it: &&Report| it.symptom == Late && now - it.heard_at < FRESH;
     reports.iter().filter(accuses).for_each(|it| *accusers.entry(it.subject).or_default() += 1);
     accusers.into_iter().filter_map(|(node, count)| (count >= SEVERAL).then_some(node))
 }
@@ -187,7 +191,7 @@ impl<'a> Case<'a> {
         is_cut_from_us
             || has_company && self.is_convicted(node, &[Silent], SILENT_FOR + 4 * wait, Alone)
             || self.is_convicted(node, &[Silent, Unreached], wait, standing)
-            || self.fails_alone(node, Starved, SILENT_FOR / 3)
+            || self.fails_alone(node, Starved, SUSPECT_FOR)
             || self.is_convicted(node, &[Lagging], wait_after(deposed), Alone)
             || self.is_convicted(node, &[Lagging], SLOW_FOR, Alone)
             || self.is_convicted(node, &[Late], SILENT_FOR + 4 * wait, standing)
@@ -202,7 +206,7 @@ impl<'a> Case<'a> {
         !self.cx.roster.is_cordoned(node)
             && [Silent, CutFromBucket, Starved]
                 .into_iter()
-                .any(|it| goes_on(it) && self.fails_alone(node, it, SILENT_FOR / 3))
+                .any(|it| goes_on(it) && self.fails_alone(node, it, SUSPECT_FOR))
     }
 
     /// Its other symptoms take a few seconds to fade after that.
@@ -240,7 +244,7 @@ impl<'a> Case<'a> {
 
     /// Only an observer that has seen the symptom for itself acts on it.
     fn should_replace(&self, node: IncarnationId, symptom: Symptom) -> bool {
-        let Circumstances { me, roster, is_restarting, sees_heartbeats, .. } = *self.cx;
+        let Circumstances { me, roster, is_restarting, .. } = *self.cx;
         let Some(ours) =
             self.find(me, node, &[symptom]).filter(|_| observers_of(roster, node).any(|it| it == me))
         else {
@@ -260,9 +264,8 @@ impl<'a> Case<'a> {
             }
             _ if self.is_swamped(node) => false,
             Late => {
-                let would_have_given_way =
-                    sees_heartbeats && !self.cx.clock_races && !self.complains(me, SlowRequests);
-                is_convicted(slow_for, Well) || would_have_given_way && is_convicted(DOUBTFUL_FOR, Alone)
+                is_convicted(slow_for, Well)
+                    || self.doubt_lasts().is_some_and(|time| is_convicted(time, Alone))
             }
             SlowRequests | Limping => {
                 let others = self.others(node, symptom);
@@ -275,6 +278,26 @@ impl<'a> Case<'a> {
             }
             Unreached | OneWay | Lagging | Swamped => false,
         }
+    }
+
+    /// How long it takes to be sure that we are not on the smaller side of a split, if we can be.
+    fn doubt_lasts(&self) -> Option<Duration> {
+        let Circumstances { me, sees_heartbeats, clock_races, .. } = *self.cx;
+        if clock_races {
+            None
+        } else if self.has_stood_in_within(2 * SILENT_FOR) {
+            // Without heartbeats the dead look like a larger side. But that would go first, and seal our log.
+            let (beyond, with_us): (Vec<_>, Vec<_>) =
+                self.serving().partition(|&it| self.silence(it).is_some());
+            let goes_second = (beyond.len(), beyond.last()) > (with_us.len(), with_us.last());
+            Some(if goes_second { DOUBTFUL_FOR + SLOW_FOR / 4 } else { DOUBTFUL_FOR - SLOW_FOR / 4 })
+        } else {
+            (sees_heartbeats && !self.complains(me, SlowRequests)).then_some(DOUBTFUL_FOR)
+        }
+    }
+
+    fn has_stood_in_within(&self, time: Duration) -> bool {
+        self.cx.stood_in_at.is_some_and(|at| self.cx.now - at < time)
     }
 
     /// Whether most of the observers who could tell have seen one of the `symptoms` for so long.
@@ -327,6 +350,7 @@ impl<'a> Case<'a> {
         let Circumstances { me, now, roster, sees_heartbeats, .. } = *self.cx;
         // Starting again costs every peer two handshakes, which would make a large cluster that is slow slower still.
         let patience = SILENT_FOR + SLOW_FOR * LARGE.min(roster.live.len() as u32) / LARGE;
+        let is_blind = !sees_heartbeats && !self.has_stood_in_within(DOUBTFUL_FOR);
         let is_one_way = |node| self.find(me, node, &[OneWay]).is_some();
         let (mut with_us, mut beyond) = (Vec::new(), Vec::new());
         for node in self.serving() {
@@ -335,7 +359,7 @@ impl<'a> Case<'a> {
                 .silence(node)
                 .filter(|it| it.standing >= Alone)
                 .map_or(Duration::ZERO, |it| it.stuck_for);
-            let lives = !sees_heartbeats || silent_for > now - roster.live[&node].beat_at || is_one_way(node);
+            let lives = is_blind || silent_for > now - roster.live[&node].beat_at || is_one_way(node);
             if silent_for < patience {
                 with_us.push(node);
             } else if lives && !self.complains(node, Limping) {

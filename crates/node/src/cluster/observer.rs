@@ -128,7 +128,7 @@ impl Observer {
         // About twice what our own writes take, whether of late or at this moment.
         let tolerable_lag =
             self.decisions.write_patience().max(2 * self.log.lag().max(self.bucket.latency()));
-        self.is_uneasy = false;
+        self.is_uneasy = self.watchdog.may_have_been_lucky();
         for (&node, subject) in &mut self.subjects {
             let slow = if is_steadily_slow(node) { slow / 2 } else { slow };
             subject.count_lateness(now, slept, Some(self.peers.ping_wait(node, now)).filter(|&it| it > slow));

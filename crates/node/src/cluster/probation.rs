@@ -26,9 +26,7 @@ use crate::{
 #[derive(Clone)]
 pub struct Probation {
     complaints: Vec<Complaint>,
-    /// Whether most of its links were slow, or worked only one way.
-    had_bad_links: bool,
-    /// Whether they were silent. It could then only refuse its clients, and a pool keeps any connection that answers.
+    /// Whether most of its links were silent. It could then only refuse its clients, and a pool keeps any connection that answers.
     pub is_cut_off: bool,
     /// For how long it must be well.
     length: Duration,
@@ -61,7 +59,7 @@ impl Probation {
             had_bad_links || !complaints.is_empty() || unserved.is_some() || court.has_faulted_us(SLOW_FOR);
         // One whose clock has stopped knows of no trouble, and gets no further than its first wait.
         let length = if had_trouble { length } else { SLOW };
-        Self { complaints, had_bad_links, is_cut_off, length, began_at: now }
+        Self { complaints, is_cut_off, length, began_at: now }
     }
 
     /// Lifts our cordon once we have mostly been well for long enough.
@@ -71,7 +69,8 @@ impl Probation {
             let trials = join_all(self.complaints.iter().map(|it| court.watchdog.is_over(it)));
             let (are_over, ()) = tokio::join!(biased; trials, cx.host.sleep(SLOW));
             let answers = |node| peers.is_answering(node);
-            let is_in_touch = !self.had_bad_links || has_sound_links(cx, peers, answers);
+            // We may have been replaced before we noticed that our links were at fault.
+            let is_in_touch = has_sound_links(cx, peers, answers);
             if is_in_touch && self.is_cut_off && !cx.members.is_leaving() {
                 cx.shared.front.reopen();
             }

@@ -17,7 +17,7 @@ use host::{Host, Instant, TICK};
 use parking_lot::Mutex;
 use protocol::{IncarnationId, Members, keys};
 
-use super::judge::{SILENT_FOR, SLOW_FOR};
+use super::judge::{SILENT_FOR, SLOW_FOR, SUSPECT_FOR};
 use crate::{
     rpc::testimony::{Complaint, Symptom},
     shared::Context,
@@ -40,7 +40,7 @@ const BURST: usize = 24;
 struct State {
     complaints: BTreeMap<Symptom, Complaint>,
     limping_since: Option<Instant>,
-    /// When the first timer was due of those that have all been late.
+    /// When the last prompt timer fired, if all since have been late.
     late_since: Option<Instant>,
     /// How late our timers have lately been.
     lateness: Duration,
@@ -86,6 +86,12 @@ impl Watchdog {
         self.state.lock().lateness
     }
 
+    /// Whether our last timer may only have been lucky. A few such in a row would hide a limp, or seem to end it.
+    pub fn may_have_been_lucky(&self) -> bool {
+        let state = self.state.lock();
+        state.late_since.is_none() && state.lateness > LIMPING / 2
+    }
+
     /// Notes how late a timer has fired.
     pub fn note_lateness(&self, late_by: Duration) {
         let (now, used, mut state) = (self.host.now(), self.host.processor_time(), self.state.lock());
@@ -93,7 +99,8 @@ impl Watchdog {
         let (last, used_before) = std::mem::replace(&mut state.sampled, (now, used));
         let got = used.saturating_sub(used_before) / self.host.threads() as u32;
         let was_late_since = state.late_since.filter(|_| late_by > LIMPING);
-        state.late_since = was_late_since.or((late_by > LIMPING).then(|| Instant(now.0 - late_by.min(SLOW))));
+        state.late_since =
+            was_late_since.or((late_by > LIMPING).then(|| last.max(Instant(now.0.saturating_sub(SLOW)))));
         // What we got before we began to limp says nothing of why we do.
         state.share = match state.late_since.or(state.limping_since) {
             Some(_) => (smooth(state.share.0, now - last), smooth(state.share.1, got)),
@@ -101,8 +108,9 @@ impl Watchdog {
         };
         let is_at_work = state.share.1 > state.share.0.mul_f32(SWAMPED);
         let lateness = smooth(state.lateness, late_by.min(SLOW));
-        let since =
-            state.limping_since.filter(|_| lateness > LIMPING / 2).or((lateness > LIMPING).then_some(now));
+        // The less we run, the fewer timers fire, and the longer their average takes to rise.
+        let limps = lateness > LIMPING || was_late_since.is_some_and(|since| now - since >= SUSPECT_FOR);
+        let since = state.limping_since.filter(|_| limps || lateness > LIMPING / 2).or(limps.then_some(now));
         (state.lateness, state.limping_since) = (lateness, since);
         drop(state);
         for (symptom, since) in [

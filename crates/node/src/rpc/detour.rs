@@ -4,7 +4,7 @@
 //! is much quicker. We time both ways on new connections, since a queue of our own or a peer that is busy would be as slow
 //! by any way. So a node whose links are all slow gets no detour, and is left to the judge.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use host::Stream;
 use protocol::IncarnationId;
@@ -13,6 +13,7 @@ use super::{
     channel::{Frame, Inbox, Outbox},
     link::{HANG_UP_AFTER, SLOW_LINK},
     peers::Peers,
+    relay::Route,
 };
 
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
@@ -20,8 +21,8 @@ const COMPARE_EVERY: Duration = Duration::from_secs(1);
 const COMPARISONS: usize = 3;
 
 impl Peers {
-    /// Returns the address of a relay that is much quicker than the direct way, while that `is_slow`.
-    pub(super) async fn find_detour(&self, peer: IncarnationId, is_slow: impl Fn() -> bool) -> Arc<str> {
+    /// Returns a relay that is much quicker than the direct way, while that `is_slow`.
+    pub(super) async fn find_detour(&self, peer: IncarnationId, is_slow: impl Fn() -> bool) -> Route {
         'search: loop {
             self.host.sleep(COMPARE_EVERY).await;
             // In an overload every link is slow, and handshakes for each would add to it.
@@ -41,7 +42,7 @@ impl Peers {
     }
 
     /// Returns once a detour has ceased to be worth it.
-    pub(super) async fn outlive_detour(&self, relay: &str, peer: IncarnationId) {
+    pub(super) async fn outlive_detour(&self, relay: &Route, peer: IncarnationId) {
         let mut losses = 0;
         while losses < COMPARISONS {
             self.host.sleep(COMPARE_EVERY).await;
@@ -49,7 +50,7 @@ impl Peers {
         }
     }
 
-    async fn is_quicker_through(&self, relay: &str, peer: IncarnationId) -> bool {
+    async fn is_quicker_through(&self, relay: &Route, peer: IncarnationId) -> bool {
         let Some(relayed) = self.time_ping(self.dial_through(relay, peer), 2 * SLOW_LINK).await else {
             return false;
         };
@@ -61,7 +62,7 @@ impl Peers {
     }
 
     /// `None` unless it is answered within `limit`. We do not say who we are, or this would supersede our real connection.
-    async fn time_ping(
+    pub(super) async fn time_ping(
         &self,
         dial: impl Future<Output = Option<Box<dyn Stream>>>,
         limit: Duration,

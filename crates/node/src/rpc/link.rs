@@ -23,6 +23,7 @@ use super::{
     large::Assembly,
     message::{Load, Request, Response, Task},
     peers::Peers,
+    relay::Route,
     witness::Finding,
 };
 
@@ -45,13 +46,7 @@ const LONG_QUIET: usize = 6;
 struct Connection {
     outbox: Arc<Outbox>,
     calls: Map<u64, oneshot::Sender<Returned>>,
-    path: Path,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Path {
-    Direct,
-    Relayed,
+    route: Route,
 }
 
 /// When a check pings the peer.
@@ -187,8 +182,9 @@ impl Link {
         self.state.lock().doubted_since.is_some()
     }
 
-    pub fn is_direct(&self) -> bool {
-        self.state.lock().connection.as_ref().is_some_and(|connection| connection.path == Path::Direct)
+    /// `None` unless it is connected.
+    pub(super) fn route(&self) -> Option<Route> {
+        self.state.lock().connection.as_ref().map(|connection| connection.route.clone())
     }
 
     pub fn send(&self, frame: &Frame) {
@@ -311,7 +307,7 @@ impl Link {
     }
 
     async fn take_quicker_way(&self, peers: &Peers, peer: IncarnationId, address: &str) -> Result<(), Gone> {
-        let is_slow = || self.round_trip() > SLOW_LINK && (self.is_direct() || !self.is_connected());
+        let is_slow = || self.round_trip() > SLOW_LINK && self.route().is_none_or(|it| it.is_empty());
         loop {
             let relay = tokio::select! {
                 biased;
@@ -322,7 +318,7 @@ impl Link {
             let Some(stream) = dialed.flatten() else { continue };
             tokio::select! {
                 biased;
-                held = self.hold(peers, peer, address, stream, Path::Relayed) => held?,
+                held = self.hold(peers, peer, address, stream, relay.clone()) => held?,
                 () = peers.outlive_detour(&relay, peer) => {}
             }
         }
@@ -339,7 +335,7 @@ impl Link {
                 gone = self.use_relays(peers, peer, address) => return gone,
             };
             let Some(stream) = dialed else { return Ok(()) };
-            self.hold(peers, peer, address, stream, Path::Direct).await?;
+            self.hold(peers, peer, address, stream, Route::new()).await?;
         }
     }
 
@@ -382,9 +378,11 @@ impl Link {
     async fn use_relays(&self, peers: &Peers, peer: IncarnationId, address: &str) -> Result<(), Gone> {
         loop {
             peers.host.sleep(HANG_UP_AFTER).await;
-            if let Some(stream) = peers.host.timeout(HANG_UP_AFTER, peers.dial_by_relay(peer)).await.flatten()
+            let Some(route) = peers.find_route(peer).await else { continue };
+            if let Some(stream) =
+                peers.host.timeout(HANG_UP_AFTER, peers.dial_through(&route, peer)).await.flatten()
             {
-                self.hold(peers, peer, address, stream, Path::Relayed).await?;
+                self.hold(peers, peer, address, stream, route).await?;
             }
         }
     }
@@ -395,9 +393,9 @@ impl Link {
         peer: IncarnationId,
         address: &str,
         stream: Box<dyn Stream>,
-        path: Path,
+        route: Route,
     ) -> Result<(), Gone> {
-        match self.converse(peers, peer, stream, path).await {
+        match self.converse(peers, peer, stream, route).await {
             Ok(()) => return Err("another incarnation answers at its address"),
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 tracing::warn!(address, %error, "refusing a peer");
@@ -414,7 +412,7 @@ impl Link {
         peers: &Peers,
         peer: IncarnationId,
         stream: Box<dyn Stream>,
-        path: Path,
+        route: Route,
     ) -> io::Result<()> {
         let ((reader, writer), clock) = (tokio::io::split(stream), &peers.shared.clock);
         let (mut inbox, outbox) = (Inbox::new(reader, clock), Arc::new(Outbox::new(clock)));
@@ -427,12 +425,12 @@ impl Link {
                 Frame::Here(..) => return Ok(()),
                 _ => return Err(io::ErrorKind::InvalidData.into()),
             };
-            if path == Path::Relayed {
+            if !route.is_empty() {
                 tracing::warn!(%peer, "reaching a peer through a third node");
             }
             {
                 let mut state = self.state.lock();
-                state.connection = Some(Connection { outbox: outbox.clone(), calls: Map::default(), path });
+                state.connection = Some(Connection { outbox: outbox.clone(), calls: Map::default(), route });
                 (state.pinged_at, state.awaited_since) = (None, None);
                 (state.load, state.doubted_since) = (load, None);
                 state.connections += 1;

@@ -354,6 +354,8 @@ pub enum Notice {
     Unsteady,
     /// Its sequencer has just begun it.
     Opened(Term),
+    /// The bucket refuses this node's heartbeats, but has just taken a write to its log. From format 13.
+    Alive(IncarnationId),
 }
 
 /// Whether a shard holds a database. If two of these are equal, it did not change between them.

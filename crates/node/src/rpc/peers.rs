@@ -371,6 +371,12 @@ impl Peers {
         self.host.duty(async move { this.announce().await });
     }
 
+    pub fn say_alive(&self) {
+        if bucket::format::active() >= 13 {
+            self.tell_all(&Notice::Alive(self.me));
+        }
+    }
+
     /// Sends our heartbeat to each peer, which is sooner than the bucket would show it, and then stores it.
     async fn announce(&self) {
         self.links.read().iter().for_each(|(&peer, link)| link.send(&Frame::Hello(self.card(), peer)));

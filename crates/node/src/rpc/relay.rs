@@ -1,10 +1,12 @@
 //! Reaching a peer through a third node, while the two cannot reach each other.
 //!
 //! The third node only copies bytes between two connections, so calls, pings and silence mean what
-//! they do on a direct one. It never takes a relay itself, so there are no circles.
+//! they do on a direct one. It never takes a relay itself, so there are no circles. If the two have no peer in common,
+//! the caller asks the node that it has reached to relay in turn.
 
-use std::{io, sync::Arc};
+use std::{io, iter};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use host::Stream;
 use protocol::IncarnationId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, split};
@@ -14,25 +16,65 @@ use super::{channel::Inbox, link::HANG_UP_AFTER, peers::Peers};
 /// In place of a channel's preamble, and followed by the incarnation to be reached.
 pub const OPENING: [u8; 8] = *b"BKBRELAY";
 
+/// How many routes one search tries at once.
+const ROUTES_TRIED: usize = 3;
+
+/// The relays on the way to a peer, nearest first.
+pub(super) type Route = Vec<IncarnationId>;
+
 impl Peers {
     /// A stream that leads to `peer`, or else soon ends. It goes through any node that we reach.
     pub(super) async fn dial_by_relay(&self, peer: IncarnationId) -> Option<Box<dyn Stream>> {
         self.dial_through(&self.pick_relay(|_| true)?, peer).await
     }
 
-    /// The address of any node that we reach directly, and that `will_do`.
-    pub(super) fn pick_relay(&self, will_do: impl Fn(IncarnationId) -> bool) -> Option<Arc<str>> {
-        let roster = self.members.roster();
-        let nodes = roster.live.keys().copied().filter(|&node| will_do(node));
-        let reached: Vec<_> = nodes.filter_map(|node| self.direct_address(node)).collect();
-        Some(reached[(self.host.random() as usize).checked_rem(reached.len())?].clone())
+    /// Through any node that we reach directly, and that `will_do`.
+    pub(super) fn pick_relay(&self, will_do: impl Fn(IncarnationId) -> bool) -> Option<Route> {
+        self.pick_routes(1, |route| matches!(route, &[relay] if will_do(relay))).pop()
     }
 
-    pub(super) async fn dial_through(&self, relay: &str, peer: IncarnationId) -> Option<Box<dyn Stream>> {
-        let mut stream = self.shared.network.connect(relay).await.ok()?;
-        // Its own greeting.
-        Inbox::new(&mut stream, &self.shared.clock).next(|| {}).await.ok()?;
-        stream.write_all(&[OPENING, peer.0.to_be_bytes()].concat()).await.ok()?;
+    /// The quickest of a few routes on which `peer` answers.
+    pub(super) async fn find_route(&self, peer: IncarnationId) -> Option<Route> {
+        let try_route = async |route: Route| {
+            self.time_ping(self.dial_through(&route, peer), HANG_UP_AFTER).await.map(|_| route)
+        };
+        let routes = self.pick_routes(ROUTES_TRIED, |route| !route.contains(&peer));
+        let mut tries = FuturesUnordered::new();
+        for route in routes {
+            tries.push(try_route(route));
+        }
+        loop {
+            if let Some(route) = tries.next().await? {
+                return Some(route);
+            }
+        }
+    }
+
+    /// Each ends with a node that is answering us, and leads there as our link to it does.
+    fn pick_routes(&self, count: usize, will_do: impl Fn(&[IncarnationId]) -> bool) -> Vec<Route> {
+        let (roster, now, links) = (self.members.roster(), self.host.now(), self.links.read());
+        let through = |node: &IncarnationId| {
+            let link = links.get(node).filter(|link| !link.is_silent(now))?;
+            Some([link.route()?, vec![*node]].concat())
+        };
+        let mut routes = Vec::from_iter(roster.live.keys().filter_map(through).filter(|it| will_do(it)));
+        let pick = || Some(routes.swap_remove((self.host.random() as usize).checked_rem(routes.len())?));
+        iter::from_fn(pick).take(count).collect()
+    }
+
+    pub(super) async fn dial_through(
+        &self,
+        route: &[IncarnationId],
+        peer: IncarnationId,
+    ) -> Option<Box<dyn Stream>> {
+        let (first, rest) = route.split_first()?;
+        let address = self.members.roster().live.get(first)?.address.clone();
+        let mut stream = self.shared.network.connect(&address).await.ok()?;
+        for next in [rest, &[peer]].concat() {
+            // The relay's own greeting.
+            Inbox::new(&mut stream, &self.shared.clock).next(|| {}).await.ok()?;
+            stream.write_all(&[OPENING, next.0.to_be_bytes()].concat()).await.ok()?;
+        }
         Some(stream)
     }
 
@@ -51,12 +93,5 @@ impl Peers {
             ended = copy(&mut from_caller, &mut to_callee) => ended.map(drop),
             ended = copy(&mut from_callee, &mut to_caller) => ended.map(drop),
         }
-    }
-
-    /// The address of a peer that is answering us without a relay.
-    fn direct_address(&self, node: IncarnationId) -> Option<Arc<str>> {
-        let is_direct = self.links.read().get(&node)?.is_direct();
-        let address = self.members.roster().live.get(&node)?.address.clone();
-        (is_direct && !self.is_silent(node)).then_some(address)
     }
 }

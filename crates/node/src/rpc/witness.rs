@@ -38,6 +38,13 @@ impl Peers {
             self.host.sleep(self.patience(peer)).await;
             return if self.is_called_by(peer) { Finding::Alive } else { Finding::Dead };
         }
+        // One that has come back behind a refusing port holds nothing up, and would only come back again.
+        if !has_answered && roster.is_cordoned(peer) {
+            self.host.sleep(self.patience(peer)).await;
+            if self.is_called_by(peer) {
+                return Finding::Alive;
+            }
+        }
         let limit = self.usual_patience().mul_f64(SILENT_AFTER_PATIENCES);
         if let Some(finding) = self.host.timeout(limit, self.ask_witness(peer)).await.flatten() {
             return finding;

@@ -43,6 +43,8 @@ pub struct GroupState {
     pub packs_expire: Expires,
     /// It is being handed over, or has been. No shard is opened meanwhile, and nothing is said of those that are closed.
     pub is_leaving: bool,
+    /// A handover has stopped some of its shards, so no other may begin.
+    pub has_handover: bool,
     /// A handover took too long and was called off, so the next must not follow at once.
     pub stays_until: Instant,
     /// How often that has happened. Each time, the next may take twice as long.
@@ -104,6 +106,7 @@ impl Group {
                 newest_pack: Weak::new(),
                 packs_expire,
                 is_leaving: false,
+                has_handover: false,
                 stays_until: now,
                 late_handovers: 0,
                 has_passed_on: false,

@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use bucket::Bucket;
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use host::{Host, TICK};
 use protocol::{Arrival, Clock, IncarnationId, Lease, Log, Members, Settlement, ShardId, VOTE_TIME};
 
@@ -103,25 +103,14 @@ impl Handovers {
         all(self.shards.open_in(group).iter().map(|shard| self.prepare(shard, reason))).await?;
         self.host.timeout(STALLS_LAST, self.outwait_stalls()).await;
 
-        if mem::replace(&mut group.state.lock().is_leaving, true) {
+        if mem::replace(&mut group.state.lock().has_handover, true) {
             return Err(Cause::Moving.into());
         }
-        let shards = self.shards.open_in(group);
-        let emptied = async {
-            all(shards.iter().map(|shard| self.stop_serving(shard))).await?;
-            all(shards.iter().map(|shard| self.empty_log(shard, reason))).await
-        };
-        // Or a group whose snapshots are all slow would be stopped again and again, and never move.
-        let (usual, late) = (self.longest_pause(reason), group.state.lock().late_handovers);
-        let pause = usual.saturating_mul(2u32.saturating_pow(late)).min(ANSWER_DEADLINE).max(usual);
-        let emptied = self.host.timeout(pause, emptied).await.unwrap_or_else(|| {
-            let mut state = group.state.lock();
-            (state.stays_until, state.late_handovers) = (self.host.now() + LATELY, late.saturating_add(1));
-            Err(Cause::BucketSlow.into())
-        });
-        let _counted = emptied.and_then(|()| self.count(to)).inspect_err(|_| {
-            shards.iter().for_each(|shard| shard.state.lock().tenure = Tenure::Serving);
-            group.state.lock().is_leaving = false;
+        let call_off = || group.state.lock().has_handover = false;
+        let shards = self.stop_and_empty(group, reason).await.inspect_err(|_| call_off())?;
+        let _counted = self.count(to).inspect_err(|_| {
+            resume(group, &shards);
+            call_off();
         })?;
 
         let locks = self.shards.locks_in(group, &shards);
@@ -163,6 +152,37 @@ impl Handovers {
         Ok(())
     }
 
+    /// Returns the group's open shards. One that turns out to be in the middle of an upload stays stopped, so that it
+    /// begins no other, and the rest serve until that has ended.
+    async fn stop_and_empty(&self, group: &Group, reason: Reason) -> Result<Vec<Arc<Shard>>, Refusal> {
+        // Or a group whose snapshots are all slow would be stopped again and again, and never move.
+        let (usual, late) = (self.longest_pause(reason), group.state.lock().late_handovers);
+        let pause = usual.saturating_mul(2u32.saturating_pow(late)).min(ANSWER_DEADLINE).max(usual);
+        let mut shards = Vec::new();
+        let emptied = async {
+            loop {
+                group.state.lock().is_leaving = true;
+                shards = self.shards.open_in(group);
+                all(shards.iter().map(|shard| self.stop_serving(shard))).await?;
+                let uploads = || join_all(shards.iter().map(|shard| uploaded(shard)));
+                if reason == Reason::SlowLog
+                    || self.host.timeout(LONGEST_PAUSE / 4, uploads()).await.is_some()
+                {
+                    return all(shards.iter().map(|shard| self.empty_log(shard, reason))).await;
+                }
+                resume(group, shards.iter().filter(|shard| uploaded(shard).now_or_never().is_some()));
+                uploads().await;
+            }
+        };
+        let emptied = self.host.timeout(pause, emptied).await.unwrap_or_else(|| {
+            let mut state = group.state.lock();
+            (state.stays_until, state.late_handovers) = (self.host.now() + LATELY, late.saturating_add(1));
+            Err(Cause::BucketSlow.into())
+        });
+        emptied.inspect_err(|_| resume(group, &shards))?;
+        Ok(shards)
+    }
+
     fn can_wait(&self, reason: Reason) -> bool {
         !self.members.is_leaving() && reason != Reason::SlowLog
     }
@@ -177,11 +197,10 @@ impl Handovers {
 
     /// Does what can be done while we still serve, and fails if we would stop serving in vain.
     async fn prepare(&self, shard: &Arc<Shard>, reason: Reason) -> Result<(), Refusal> {
-        let (can_wait, upload) =
-            (self.can_wait(reason), shard.state.lock().history.tip().deferred().cloned());
-        if let Some(upload) = upload.filter(|_| reason != Reason::SlowLog) {
+        let can_wait = self.can_wait(reason);
+        if reason != Reason::SlowLog {
             let patience = if can_wait { self.longest_pause(reason) } else { LONGEST_OUTAGE };
-            self.host.timeout(patience, upload.logged()).await.ok_or(Cause::BucketSlow)?;
+            self.host.timeout(patience, uploaded(shard)).await.ok_or(Cause::BucketSlow)?;
         }
         match self.health.within_deadline(shard.archive.lock()).await.map(drop) {
             // Its own commits may be what keeps its snapshot from the link, and we have no time to wait for a gap.
@@ -269,6 +288,24 @@ impl Handovers {
     async fn snapshot_in_time(&self, shard: &Arc<Shard>) -> Result<(), Refusal> {
         self.health.within_deadline(self.snapshotter.snapshot(shard)).await?.map(drop)
     }
+}
+
+/// Waits for the uploads of the changes that it has now.
+async fn uploaded(shard: &Shard) {
+    let upload = shard.state.lock().history.tip().deferred().cloned();
+    if let Some(upload) = upload {
+        upload.logged().await;
+    }
+}
+
+fn resume<'a>(group: &Group, shards: impl IntoIterator<Item = &'a Arc<Shard>>) {
+    for shard in shards {
+        let tenure = &mut shard.state.lock().tenure;
+        if *tenure == Tenure::Leaving {
+            *tenure = Tenure::Serving;
+        }
+    }
+    group.state.lock().is_leaving = false;
 }
 
 /// If not, its record is still true.

@@ -113,6 +113,8 @@ struct State {
     /// When our last heartbeat was answered, which is about when our peers could first see it.
     renewed_at: Instant,
     in_touch_at: Instant,
+    /// When we sent the last write to our log that [stood in](Members::stand_in_for_heartbeats) for one.
+    stood_in_at: Option<Instant>,
     /// The bucket's date of our own heartbeat.
     date: Option<i64>,
     /// How far that has moved with each of the last few.
@@ -228,6 +230,37 @@ impl Members {
     /// Notes that our peers answer and the bucket takes our writes. Then we serve on, though it refuses heartbeats.
     pub fn note_in_touch(&self) {
         self.state.lock().in_touch_at = self.host.now();
+    }
+
+    /// While the bucket refuses our heartbeats or our listings, a write to our log shows the same: that we run, reach the
+    /// bucket and have not been replaced. We `tell` our peers of each.
+    pub async fn stand_in_for_heartbeats(self: Arc<Self>, tell: impl Fn()) {
+        loop {
+            self.host.sleep(WATCH_EVERY).await;
+            let (began, speed) = (self.host.now(), self.clock_speed());
+            let is_refused = |state: &State| {
+                began - state.renewed_at > (BEAT_EVERY + 2 * WATCH_EVERY) * speed
+                    || state.listing_since.is_some_and(|since| began - since > 2 * WATCH_EVERY * speed)
+            };
+            if is_refused(&self.state.lock())
+                && self.log.confirm().wait().await == Durability::Durable
+                && self.host.now() - began < LONGEST_WAIT
+            {
+                self.state.lock().stood_in_at = Some(began);
+                tell();
+            }
+        }
+    }
+
+    pub fn stood_in_at(&self) -> Option<Instant> {
+        self.state.lock().stood_in_at
+    }
+
+    /// A peer has told us of a write that stands in for its heartbeat.
+    pub fn hear_stand_in(&self, node: IncarnationId) {
+        if let Some(watched) = self.state.lock().watched.get_mut(&node) {
+            (watched.still_for, watched.bucket_time) = Default::default();
+        }
     }
 
     /// Whether we would notice if the others' heartbeats changed.
@@ -440,6 +473,7 @@ impl Members {
             self.log.clock().see_bucket_time(newest);
         }
         self.observe(number, marks::read(listed));
+        self.bucket.note_clock_speed(self.clock_speed());
         self.state.lock().listed_as_of = Some(began);
         *completed = number;
     }

@@ -148,6 +148,39 @@ pub async fn a_handover_does_not_wait_for_a_neighbours_upload(cluster: &Cluster)
     played
 }
 
+/// The same group's node leaves, and each upload begins before the last has ended.
+pub async fn a_leaving_node_stops_no_neighbour_of_a_load(cluster: &Cluster) -> Step {
+    create_blobs(cluster).await?;
+    let [home, other, _] = cluster.cast()?;
+    let uploads = Requests { node: Some(home), least_bytes: 256 << 10, ..Requests::default() };
+    let _narrow = cluster.bucket.impairments.add(uploads, Effect::Crawl(150_000));
+    let load = async |loader: u64| {
+        cluster.sleep(secs(loader)).await;
+        while cluster.owner(3) == Some(home) {
+            let _ = async { cluster.log_in(other).await?.query(&insert(cluster, 3, 900)).await }.await;
+            cluster.sleep(millis(10)).await;
+        }
+    };
+    let leave = async {
+        cluster.sleep(secs(2) + cluster.dice.up_to(secs(4))).await;
+        cluster.shut_down(home).await;
+        cluster.sleep(secs(4)).await;
+    };
+    let read = async {
+        loop {
+            let began = cluster.world.now();
+            cluster.await_service(other).await.ok();
+            within(millis(3500), cluster.world.now() - began)?;
+            cluster.sleep(millis(100)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        failed = read => failed,
+        _ = futures::future::join(leave, join_all((0..6).map(load))) => Ok(()),
+    }
+}
+
 /// Each snapshot takes longer than a handover may at first stop its group.
 pub async fn a_group_moves_though_its_manifests_are_slow(cluster: &Cluster) -> Step {
     cluster.sleep(secs(3)).await;

@@ -44,6 +44,7 @@ mod packs;
 mod panics;
 mod payments;
 mod pins;
+mod reach;
 mod reads;
 mod reruns;
 mod rewinds;
@@ -87,6 +88,7 @@ pub const STORIES: &[Story] = &stories![
     errands::aborts_across_terms in errands::aborts_end_terms,
     errands::delays_across_terms in errands::delays_end_terms,
     storm::storm_of_lasting_faults in storm::make_faults_last,
+    storm::one_lasting_fault_replaces_no_other_node in storm::make_faults_last,
     storm::storm_of_sick_nodes in storm::make_room_for_verdicts,
     chores::storm_with_chores in |setup| setup.memory_bytes = 512 << 10,
     delays::storm_of_delays in delays::prepare,
@@ -172,6 +174,7 @@ pub const STORIES: &[Story] = &stories![
     },
     bystanders::nothing_waits_for_a_node_that_stays_cut_off in watched_trio,
     bystanders::a_handover_does_not_wait_for_a_neighbours_upload in gray::with_room_for_megabytes,
+    bystanders::a_leaving_node_stops_no_neighbour_of_a_load in gray::with_room_for_megabytes,
     bystanders::a_group_moves_though_its_manifests_are_slow in watched_trio,
     losses::the_end_of_a_log_is_harmed in losses::prepare,
     losses::the_bucket_loses_one_object in losses::prepare,
@@ -211,6 +214,13 @@ pub const STORIES: &[Story] = &stories![
     observers::nobody_can_reach_the_heartbeats in gray::prepare,
     observers::links_to_the_sequencer_falter_one_by_one in gray::nine,
     observers::the_last_heartbeat_of_a_pair_lands_late in gray::pair,
+    reach::four_nodes_are_linked_in_a_line in gray::four,
+    reach::one_nodes_heartbeats_are_throttled in gray::prepare,
+    reach::an_owners_port_keeps_refusing in gray::prepare,
+    reach::most_nodes_vanish_while_the_heartbeats_are_throttled in reach::two_to_four,
+    reach::a_cluster_splits_while_the_heartbeats_are_throttled in reach::two_to_four,
+    verdicts::a_delete_hangs_for_everyone in gray::prepare,
+    verdicts::an_owners_links_become_very_slow in gray::prepare,
     verdicts::an_owner_stutters in gray::prepare,
     verdicts::an_owner_is_paused_for_two_seconds_at_a_time in gray::prepare,
     verdicts::a_node_stutters_while_it_leaves in gray::prepare,

@@ -2,6 +2,7 @@
 //! fault lasted, or healthy nodes lost theirs.
 
 use futures::{
+    FutureExt,
     future::{join_all, select_ok},
     join, try_join,
 };
@@ -11,8 +12,8 @@ use super::{
     gray::{FAULT_LASTS, commit},
 };
 use crate::{
-    Cluster, Effect, Halt, Harm, Requests, Setup, liveness::ANSWERED_WITHIN, millis, run::RECOVERY_LIMIT,
-    secs, sickness,
+    Cluster, Effect, Halt, Harm, Point, Requests, Setup, Verb, liveness::ANSWERED_WITHIN, millis,
+    run::RECOVERY_LIMIT, secs, sickness,
 };
 
 pub fn pair(setup: &mut Setup) {
@@ -403,4 +404,19 @@ pub async fn an_owner_stays_stuck_after_an_outage(cluster: &Cluster) -> Step {
         Ok(())
     };
     cluster.keep_serving(fault).await
+}
+
+/// No work waits for a delete, and no successor's would fare better.
+pub async fn a_delete_hangs_for_everyone(cluster: &Cluster) -> Step {
+    cluster.workload.start();
+    let _stuck = cluster.traps.stall(Point::before(Verb::Delete, "/log/"));
+    cluster.keep_leases(cluster.keep_serving(cluster.sleep(secs(30)).map(Ok))).await
+}
+
+/// It is replaced for its silence, before it has noticed anything. If it came back, it could convict the last healthy node.
+pub async fn an_owners_links_become_very_slow(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let [slow, peers @ ..] = cluster.cast()?;
+    cluster.wires.set_lag(slow, millis(1500) + cluster.dice.up_to(millis(500)));
+    cluster.keep_leases_of(&peers, cluster.stays_away(slow)).await
 }

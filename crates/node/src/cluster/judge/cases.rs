@@ -15,6 +15,7 @@ struct Scene {
     reports: Vec<Report>,
     me: u64,
     sees_heartbeats: bool,
+    stood_in_at: Option<Instant>,
     clock_races: bool,
     is_restarting: bool,
     is_unsteady: bool,
@@ -38,6 +39,7 @@ fn nodes(count: u64) -> Scene {
         reports: Vec::new(),
         me: 1,
         sees_heartbeats: true,
+        stood_in_at: None,
         clock_races: false,
         is_restarting: false,
         is_unsteady: false,
@@ -105,6 +107,7 @@ impl Scene {
                 now: NOW,
                 roster,
                 sees_heartbeats,
+                stood_in_at: self.stood_in_at,
                 clock_races,
                 outvoted: &[],
                 is_restarting,
@@ -253,6 +256,22 @@ fn the_smaller_side_of_a_split_gives_way() {
         ("a tie with higher ids", without(4, 2..=3).beating(2..=3), &[GiveWay]),
         ("a tie with a lower id", without(2, 0..=0).beating(0..=0), AVOID),
         ("who sees no split", without(2, 0..=0).beating(0..=0).see(1..=1, OneWay, 6.0), &[GiveWay]),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn without_heartbeats_the_larger_side_goes_first() {
+    let without = |count, others: RangeInclusive<u64>, seconds| {
+        let scene = nodes(count).see_in(1..=1, others, Silent, seconds).see(1..=1, Late, seconds).standing(Alone);
+        scene.with(|it| (it.sees_heartbeats, it.stood_in_at) = (false, Some(NOW)))
+    };
+    let trio = |seconds| without(3, 0..=0, seconds).see_in(1..=1, 2..=2, Silent, seconds).standing(Alone);
+    check([
+        ("the higher of a pair", without(2, 0..=0, 12.0), &[Avoid(SUSPECT), Replace(SUSPECT, Late)]),
+        ("one against two", trio(15.0), NOTHING),
+        ("who have not sealed its log", trio(16.0), &[Replace(SUSPECT, Late)]),
+        ("or may just have", trio(16.0).with(|it| it.stood_in_at = Some(Instant(NOW.0 - SLOW_FOR / 2))), NOTHING),
     ]);
 }
 
