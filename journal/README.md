@@ -293,6 +293,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [One slow link stopped payments](bug-one-slow-link-stops-payments.md) | fixed |
 | failover | [When one of two nodes could not dial the other, often neither gave way](bug-one-way-cut-of-two-nodes.md) | fixed |
 | failover | [One overloaded server of the bucket cost healthy nodes their leases](bug-overloaded-bucket-costs-leases.md) | fixed |
+| failover | [Payments waited behind one that only a paused node knew of](bug-payments-waited-behind-a-paused-nodes-own.md) | fixed |
 | failover | [A node that ran for a moment now and then kept its databases](bug-stuttering-node-keeps-its-databases.md) | fixed |
 | failover | [The busiest database's owner is replaced for being busy](bug-the-busiest-databases-owner-is-replaced-for-being-busy.md) | fixed |
 | failover | [The cluster's clock stopped with its heartbeats](bug-the-clock-stopped-with-the-heartbeats.md) | fixed |

@@ -68,7 +68,7 @@ impl Handler for Incarnation {
             }
             Request::Term { least } => Box::pin(async move { plain(self.sequencing.offer_term(least)) }),
             Request::Inquire(inquiry) => {
-                Box::pin(async move { plain(Ok(Reply::Report(self.sequencing.sequencer.report(inquiry)))) })
+                Box::pin(async move { plain(Ok(Reply::Report(self.sequencing.report(inquiry)))) })
             }
             Request::Unlisted(txns) => {
                 Box::pin(async move { plain(Ok(Reply::Unlisted(self.sequencing.sequencer.unlisted(txns)))) })

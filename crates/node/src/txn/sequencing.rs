@@ -276,6 +276,13 @@ impl Sequencing {
         }
     }
 
+    /// Answers a participant whose transactions are late.
+    pub fn report(self: &Arc<Self>, query: DecisionQuery) -> DecisionReport {
+        let peers = PeerSequencers(self.clone());
+        self.sequencer.expire_orphans(query.term, |node| peers.is_lost(node));
+        self.sequencer.report(query)
+    }
+
     /// Has the term's sequencer dismiss a voter. `None` if it is to blame for not doing so.
     pub async fn dismiss(&self, term: Term, voter: IncarnationId) -> Option<Stored> {
         loop {

@@ -29,6 +29,11 @@ pub trait Sequencers: Clone + Send + Sync + 'static {
     fn is_unresponsive(&self, node: IncarnationId) -> bool;
     /// Whether it is not worth waiting for as a sequencer.
     fn is_avoided(&self, node: IncarnationId) -> bool;
+
+    /// Whether the transactions that it coordinates may expire at once.
+    fn is_lost(&self, node: IncarnationId) -> bool {
+        self.is_gone(node) || self.is_unresponsive(node) && self.is_avoided(node)
+    }
     /// Sends the query to its term's sequencer. `None` unless that answers promptly.
     fn ask(&self, query: DecisionQuery) -> impl Future<Output = Option<DecisionReport>> + Send;
 }
@@ -122,9 +127,7 @@ impl Resolver {
             self.decisions.some_in_doubt().await;
             self.host.sleep(TICK / 2).await;
             // The judge's word counts at once. Our own deadlines may still be as long as an overload has made them.
-            let is_lost = |node| {
-                sequencers.is_gone(node) || sequencers.is_unresponsive(node) && sequencers.is_avoided(node)
-            };
+            let is_lost = |node| sequencers.is_lost(node);
             for query in self.decisions.queries(is_lost, |node| sequencers.is_unresponsive(node)) {
                 if self.state.lock().asking.insert(query.term) {
                     self.host.duty(self.clone().query(query, sequencers.clone()));

@@ -109,6 +109,21 @@ impl Sequencer {
         DecisionReport { decided, stored_below, has_ended }
     }
 
+    /// Expires the proposals that wait for a transaction whose coordinator `is_lost`. If that node had all of its shards,
+    /// nobody else would ask about it, and they would wait out their own deadlines.
+    pub fn expire_orphans(&self, term: Term, is_lost: impl Fn(IncarnationId) -> bool) {
+        let Some(writer) = self.writer(term) else { return };
+        let mut awaited = Vec::from_iter(writer.state.lock().waiting.iter().flat_map(Map::keys).copied());
+        awaited.retain(|txn| is_lost(txn.coordinator));
+        let mut state = writer.state.lock();
+        for earlier in awaited {
+            let waiting = state.waiting.each_mut().map(|waiting| waiting.remove(&earlier));
+            for proposal in waiting.into_iter().flatten().flatten() {
+                state.decide(proposal.txn, true);
+            }
+        }
+    }
+
     /// Those of `txns` that are not listed at this moment. `None` unless they all belong to one term of ours.
     /// The answer is true even if the term has been sealed, because nobody else ever lists anything in it.
     pub fn unlisted(&self, mut txns: Vec<TxnId>) -> Option<Vec<TxnId>> {
