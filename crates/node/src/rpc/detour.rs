@@ -11,9 +11,8 @@ use protocol::IncarnationId;
 
 use super::{
     channel::{Frame, Inbox, Outbox},
-    link::{HANG_UP_AFTER, SLOW_LINK},
+    link::{HANG_UP_AFTER, Route, SLOW_LINK},
     peers::Peers,
-    relay::Route,
 };
 
 const COMPARE_EVERY: Duration = Duration::from_secs(1);

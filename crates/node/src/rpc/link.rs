@@ -23,7 +23,6 @@ use super::{
     large::Assembly,
     message::{Load, Request, Response, Task},
     peers::Peers,
-    relay::Route,
     witness::Finding,
 };
 
@@ -42,6 +41,9 @@ pub fn longest_patience() -> Duration {
 
 /// For [`Ping::IfLongQuiet`].
 const LONG_QUIET: usize = 6;
+
+/// The relays on the way to a peer, nearest first.
+pub(super) type Route = Vec<IncarnationId>;
 
 struct Connection {
     outbox: Arc<Outbox>,

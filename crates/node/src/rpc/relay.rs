@@ -11,16 +11,17 @@ use host::Stream;
 use protocol::IncarnationId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, split};
 
-use super::{channel::Inbox, link::HANG_UP_AFTER, peers::Peers};
+use super::{
+    channel::Inbox,
+    link::{HANG_UP_AFTER, Route},
+    peers::Peers,
+};
 
 /// In place of a channel's preamble, and followed by the incarnation to be reached.
 pub const OPENING: [u8; 8] = *b"BKBRELAY";
 
 /// How many routes one search tries at once.
 const ROUTES_TRIED: usize = 3;
-
-/// The relays on the way to a peer, nearest first.
-pub(super) type Route = Vec<IncarnationId>;
 
 impl Peers {
     /// A stream that leads to `peer`, or else soon ends. It goes through any node that we reach.
