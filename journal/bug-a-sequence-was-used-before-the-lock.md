@@ -10,7 +10,8 @@ An independent test of transactions, run by a model, found both with no fault.
 **Cause.** A step took its locks once it had run to its end. But it stopped earlier when it needed a sequence, and kept what it was then granted.
 
 **Fix.** Such a run lists the locks that it had come to. Its owner takes them, moves it to a newer snapshot if need be, and holds them while the values are reserved.
-One reservation still serves many calls. The locks between them are taken first if they are free, and the reservation ends at one that is not. They are never waited for, since their keys may be made-up values.
+One reservation still serves many calls. The locks between them are taken first too. But if one of those is a later statement's, or its key may be a made-up value, it is not waited for, and the reservation ends there.
+At first none of them was waited for. A loop over 3,000 accounts beside ten lockers then ran again for each busy row, and took 0.7 s where it had taken 0.4.
 
 **Cost.** No round trip is added unless the snapshot has to move. A lock is held for one more round trip between nodes, or for one to the bucket when the reservation needs that.
 

@@ -20,6 +20,8 @@ use crate::{
 
 /// No client can send this template, since it has no statement in it.
 pub(crate) const TEMPLATE: &str = "-- advisory locks";
+/// The table of a key that is taken as a row lock.
+pub(crate) const NO_TABLE: catalog::Id = 0;
 const THE_ROW: &str = "key = ? AND hold = ?";
 /// The statement is evaluated again after each call.
 const MAX_CALLS: usize = 1000;
@@ -261,7 +263,6 @@ pub(crate) fn call(name: &str, context: &mut Context, arguments: &[Value]) -> Re
 }
 
 fn as_row_lock(lock: Lock, waits: bool) -> Wanted {
-    const NO_TABLE: catalog::Id = 0;
     Wanted {
         table: NO_TABLE,
         target: Target::row(NO_TABLE, [values::Cell::Blob(&encode(&lock.key))].into_iter()),

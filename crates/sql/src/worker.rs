@@ -147,7 +147,8 @@ impl Worker {
             footprint: std::mem::take(&mut context.locks.footprint),
             ..std::mem::take(&mut context.owed)
         };
-        (context.shelf, context.locks) = (Shelf::default(), Default::default());
+        // The next database to use this connection may be another merchant's.
+        (context.shelf, (context.locks, context.counters)) = (Shelf::default(), Default::default());
         if defined {
             context.catalog = Arc::default();
         }

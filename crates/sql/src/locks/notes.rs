@@ -52,6 +52,7 @@ struct OfStatement {
     doings: Doings,
     /// Whether it reads back what it changes.
     returns_rows: bool,
+    inserted_into: Vec<Id>,
     wanted: Vec<Wanted>,
     /// Set once it has entered a block with handlers: the parts of `wanted` that those have undone, in order.
     undone: Option<Vec<Range<usize>>>,
@@ -132,6 +133,7 @@ impl Notes {
     /// Hands over all that the statement has noted.
     pub fn list_in(&mut self, answer: &mut Answer) {
         let OfStatement { mut wanted, undone, remarks, .. } = mem::take(&mut self.own);
+        self.lacking.iter_mut().for_each(|lacking| lacking.looks_ahead = true);
         answer.guarded = undone.filter(|_| !wanted.is_empty()).map(|ranges| {
             let is_undone = |at: usize| {
                 let range = ranges.get(ranges.partition_point(|range| range.end <= at));
@@ -280,7 +282,14 @@ impl Notes {
         };
         self.own.wanted.extend(is_listed.then_some(wanted));
         if is_listed && let Some(mut lacking) = self.lacking.take() {
-            lacking.want(wanted, self.is_taken(&wanted));
+            let is_row = matches!(wanted.target, Target::Row(_));
+            let may_be_made_up = is_row
+                && (wanted.table == crate::advisory::NO_TABLE
+                    || self.own.inserted_into.contains(&wanted.table));
+            match may_be_made_up || lacking.looks_ahead {
+                true => lacking.want_if_free(wanted, self.is_taken(&wanted)),
+                false => lacking.want(wanted, self.own.undone.is_some()),
+            }
             self.lacking = Some(lacking);
         }
     }
@@ -288,13 +297,13 @@ impl Notes {
     /// A sequence lacks a grant. Returns whether that may be reserved without waiting for another lock than the first one's.
     pub fn note_lack(&mut self) -> bool {
         let OfStatement { wanted, undone, .. } = &self.own;
-        self.lacking.get_or_insert_with(|| Lacking::new(wanted.clone(), undone.is_some())).admits_value()
+        self.lacking.get_or_insert_with(|| Lacking::new(wanted, undone.is_some())).admits_value()
     }
 
     /// For a run that stops for a shortage, after these answers.
     pub fn prelude(&mut self, earlier: &[Answer]) -> Prelude {
         let OfStatement { wanted, undone, .. } = mem::take(&mut self.own);
-        self.lacking.take().unwrap_or_else(|| Lacking::new(wanted, undone.is_some())).after(earlier)
+        self.lacking.take().unwrap_or_else(|| Lacking::new(&wanted, undone.is_some())).after(earlier)
     }
 
     pub fn heeds_changes(&self) -> bool {
@@ -333,6 +342,12 @@ impl Notes {
         match self.new_rows.iter_mut().find(|it| it.0 == table) {
             Some((_, first)) => *first = rowid.min(*first),
             None => self.new_rows.extend(self.own.is_step.then_some((table, rowid))),
+        }
+    }
+
+    pub fn note_insert(&mut self, locked_as: Id) {
+        if self.own.is_step {
+            include(&mut self.own.inserted_into, locked_as);
         }
     }
 

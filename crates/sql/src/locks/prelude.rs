@@ -11,43 +11,53 @@ use crate::{Answer, Command};
 pub struct Prelude {
     /// Those of the statements before the shortage, and one more that only lists locks.
     pub answers: Vec<Answer>,
-    /// So many of those, at the end, came between two of the missing values. They were free, and are not to be waited for,
-    /// since a made-up value may be in their keys.
+    /// So many of those, at the end, were free and are not to be waited for. A made-up value may be in their keys, or their
+    /// errors would belong to a later statement.
     pub tentative: usize,
 }
 
 /// Begins at the first value that a run lacks.
 pub(super) struct Lacking {
-    certain: Vec<Wanted>,
-    has_handlers: bool,
-    tentative: Vec<Wanted>,
+    /// Each with whether it is [tentative](Prelude::tentative).
+    locks: Vec<(Wanted, bool)>,
     /// How many of those came before the latest value.
     needed: usize,
+    has_handlers: bool,
     has_met_lock: bool,
+    /// Its first statement is over.
+    pub looks_ahead: bool,
 }
 
 impl Lacking {
-    pub fn new(certain: Vec<Wanted>, has_handlers: bool) -> Self {
-        Self { certain, has_handlers, tentative: Vec::new(), needed: 0, has_met_lock: false }
+    pub fn new(earlier: &[Wanted], has_handlers: bool) -> Self {
+        let locks = earlier.iter().map(|&it| (it, false)).collect();
+        Self { locks, needed: earlier.len(), has_handlers, has_met_lock: false, looks_ahead: false }
     }
 
-    pub fn want(&mut self, wanted: Wanted, is_taken: bool) {
+    pub fn want(&mut self, wanted: Wanted, has_handlers: bool) {
+        self.has_handlers |= has_handlers;
+        self.locks.push((wanted, false));
+    }
+
+    pub fn want_if_free(&mut self, wanted: Wanted, is_taken: bool) {
         self.has_met_lock |= is_taken;
-        self.tentative.extend((!self.has_met_lock).then_some(wanted));
+        self.locks.push((wanted, true));
     }
 
     /// Returns whether one more value may be reserved together with the first.
     pub fn admits_value(&mut self) -> bool {
         if !self.has_met_lock {
-            self.needed = self.tentative.len();
+            self.needed = self.locks.len();
         }
         !self.has_met_lock
     }
 
-    pub fn after(self, earlier: &[Answer]) -> Prelude {
-        let mut own = Answer::counted(Command::Select, 0);
-        own.locks = [&self.certain[..], &self.tentative[..self.needed]].concat().into();
+    pub fn after(mut self, earlier: &[Answer]) -> Prelude {
+        let (locks, mut own) = (&mut self.locks[..self.needed], Answer::counted(Command::Select, 0));
+        locks.sort_by_key(|it| it.1);
+        own.locks = locks.iter().map(|it| it.0).collect();
         own.guarded = self.has_handlers.then(Box::default);
-        Prelude { answers: earlier.iter().cloned().chain([own]).collect(), tentative: self.needed }
+        let tentative = locks.iter().filter(|it| it.1).count();
+        Prelude { answers: earlier.iter().cloned().chain([own]).collect(), tentative }
     }
 }

@@ -54,6 +54,9 @@ impl Changer<'_> {
             let locks = &mut connection.context().locks;
             write.returning.iter().for_each(|_| locks.note_returning());
             locks.note_write(write.table.id);
+            if matches!(write.kind, WriteKind::Insert(..)) {
+                locks.note_insert(write.table.locked_as);
+            }
         }
         if let Step::Write(write) = step
             && !matches!(write.kind, WriteKind::Insert(..))
