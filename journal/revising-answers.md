@@ -16,7 +16,7 @@ A transaction that arrives whole runs step by step if it has a cursor, a late ad
 
 ## What was built
 
-A session goes by little of an answer: its columns, whether and how it failed, and what it drew from sequences. That, with its notices, is its *outline*. While the replies have not left, any replay may give other rows, another count or
+A session goes by little of an answer: its columns, whether and how it failed, and what it drew from sequences. That is its *outline*. While the replies have not left, any replay may give other rows, another count, other notices (from format 13 on) or
 other words for an error, so long as the outline is the same. The session keeps where each such reply lies, and writes it again. A cursor's moves are repeated over its new rows.
 So the client gets the answers of the run that committed, as it would from a whole transaction. Nothing about committing changed, so there is no new model.
 
@@ -28,7 +28,7 @@ So the client gets the answers of the run that committed, as it would from a who
 
 ## What it costs
 
-- If the outline changes, the transaction runs again as before, but now with nothing to keep the row still. So one conflicts for good if a busy row keeps changing its notices, its number of draws or its failures.
+- If the outline changes, the transaction runs again as before, but now with nothing to keep the row still. So one conflicts for good if a busy row keeps changing its settings, its number of draws or its failures.
 - A `setval` whose argument comes from a busy row now conflicts whenever its transaction goes step by step. It did only if it also waited for an advisory lock.
 - Readers' transactions that used to be held back now commit, and each makes that database's writers wait for a decision, as whole ones always have. One writer made 212 commits in 20 s beside ten such readers, and 393 alone.
   The test that demanded two thirds now demands as many as beside whole readers, and a longest wait of 0.25 s where it allowed 1.25.
@@ -39,4 +39,4 @@ Answers were at first revisable only if they had been vouched for. But a PREPARE
 
 ## Still open
 
-The two cases above, and a transaction whose replies have had to leave. `sim/tests/conflicts.rs` has the `setval` and the replies, and the story `slow_reruns_end_in_time` has the notice.
+The two cases above, and a transaction whose replies have had to leave. `sim/tests/conflicts.rs` has the `setval` and the replies, and the story `slow_reruns_end_in_time` has a setting.

@@ -191,6 +191,24 @@ fn many_such_transactions_commit_at_once() {
     });
 }
 
+/// Those between `<` and `>` in the replies to a transaction, which must commit.
+async fn marked_numbers(cluster: &Cluster, request: &str) -> Vec<u32> {
+    let start = notation::startup(&["user", "postgres", "database", "d1"]);
+    let (bytes, mut replies) = ([start, notation::encode(request)].concat(), Vec::new());
+    // The network cuts one write in twenty short, and requests that come in pieces are no whole transaction.
+    let mut stream = loop {
+        let mut stream = cluster.connect(0).unwrap();
+        if stream.write(&bytes).await.unwrap() == bytes.len() {
+            break stream;
+        }
+    };
+    stream.read_to_end(&mut replies).await.unwrap();
+    let replies = String::from_utf8_lossy(&replies);
+    let shown = Vec::from_iter(replies.split('<').filter_map(|it| it.split_once('>')?.0.parse::<u32>().ok()));
+    assert!(replies.contains("COMMIT"), "{replies:?}");
+    shown
+}
+
 /// An error's words, a portal's rows and a COPY's must all be those of the commit's own run.
 #[test]
 fn every_reply_is_revised() {
@@ -204,21 +222,8 @@ fn every_reply_is_revised() {
                  Q SELECT '<' || n || '>' FROM d0.public.t; RELEASE a; {STEP}; SELECT '<' || n || '>' FROM d0.public.t; COMMIT | X"
             );
             let talk = async {
-                let start = notation::startup(&["user", "postgres", "database", "d1"]);
-                let (bytes, mut replies) = ([start, notation::encode(&request)].concat(), Vec::new());
-                // The network cuts one write in twenty short, and requests that come in pieces are no whole transaction.
-                let mut stream = loop {
-                    let mut stream = cluster.connect(0).unwrap();
-                    if stream.write(&bytes).await.unwrap() == bytes.len() {
-                        break stream;
-                    }
-                };
-                stream.read_to_end(&mut replies).await.unwrap();
-                let replies = String::from_utf8_lossy(&replies);
-                let shown = Vec::from_iter(
-                    replies.split('<').filter_map(|it| it.split_once('>')?.0.parse::<u32>().ok()),
-                );
-                assert!(replies.contains("COMMIT") && shown == [shown[0]; 7], "{shown:?} in {replies:?}");
+                let shown = marked_numbers(cluster, &request).await;
+                assert_eq!(shown, [shown[0]; 7]);
             };
             beside_writer(cluster, talk).await;
             Ok(())
@@ -269,16 +274,32 @@ fn known_bug_a_whole_transaction_conflicts_if_it_waits_for_a_lock_after_a_setval
     });
 }
 
-/// COMMIT can revise an answer's rows, but not its notices.
+/// How many there are changes with the row too. The last statement's are hidden by a setting that ends before COMMIT.
 #[test]
-#[should_panic(expected = "another transaction changed")]
-fn known_bug_a_whole_transaction_conflicts_if_a_busy_row_is_in_a_notice() {
-    holds(1, |cluster| {
+fn notices_are_those_of_the_run_that_commits() {
+    holds(4, |cluster| {
         Box::pin(async move {
             set_up(cluster, Duration::ZERO).await;
-            let tell = "CREATE FUNCTION d0.public.tell(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE '%', n; RETURN n; END $$";
+            let tell = "CREATE FUNCTION d0.public.tell(n int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN \
+                FOR i IN 1..n % 3 LOOP RAISE NOTICE '<%>', n; END LOOP; RETURN '<' || n || '>'; END $$";
             log_in(cluster, "postgres").await.query(tell).await.unwrap();
-            commits(cluster, "postgres", &["SELECT d0.public.tell(n) FROM d0.public.t"]).await
+            let call = "SELECT d0.public.tell(n) FROM d0.public.t";
+            let request = whole(&[
+                call,
+                STEP,
+                "SET client_min_messages = error",
+                call,
+                STEP,
+                "RESET client_min_messages",
+            ]);
+            let talk = async {
+                for _ in 0..12 {
+                    let shown = marked_numbers(cluster, &format!("Q {request} | X")).await;
+                    assert_eq!(shown, vec![shown[0]; 2 + shown[0] as usize % 3]);
+                }
+            };
+            beside_writer(cluster, talk).await;
+            Ok(())
         })
     });
 }

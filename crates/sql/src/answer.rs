@@ -179,7 +179,7 @@ impl Answer {
             .then(|| postcard::from_bytes(&self.rows).ok())?
     }
 
-    /// A digest of all but its rows and its count, those of its cursors, or the words of its error. A session goes by nothing else. `None` if
+    /// A digest of all but its rows and its count, those of its cursors, its notices, or the words of its error. A session goes by nothing else. `None` if
     /// it is not that simple.
     pub fn outline(&self) -> Option<[u8; 16]> {
         let rows = self.failure().map(|error| {
@@ -187,6 +187,11 @@ impl Answer {
             postcard::to_stdvec(&kind).expect("plain data serializes").into()
         });
         let mut bare = Self { count: self.is_large().into(), rows: rows.unwrap_or_default(), ..self.clone() };
+        // A session of the last release has sent them by then.
+        if pages::active_format() >= 13 && self.failure().is_none() {
+            let asides = self.notices.iter().filter(|it| crate::steering::Aside::in_notice(it).is_some());
+            bare.notices = asides.cloned().collect();
+        }
         for cursor in bare.sequel.iter_mut().flat_map(|sequel| &mut sequel.cursors) {
             (cursor.rows.count, cursor.rows.rows) = (cursor.rows.is_large().into(), Bytes::new());
         }

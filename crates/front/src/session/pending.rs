@@ -436,9 +436,15 @@ impl<B: Backend> Session<'_, B> {
         if notices.is_empty() {
             return;
         }
+        self.tell_from(self.least_level(), notices);
+    }
+
+    pub(super) fn least_level(&self) -> Level {
         let least = self.settings.current.get("client_min_messages").unwrap_or_default().to_uppercase();
-        let least =
-            Level::ALL.into_iter().find(|level| least.starts_with(level.name())).unwrap_or(Level::Info);
+        Level::ALL.into_iter().find(|level| least.starts_with(level.name())).unwrap_or(Level::Info)
+    }
+
+    pub(super) fn tell_from(&mut self, least: Level, notices: &[Notice]) {
         for notice in notices {
             match Aside::in_notice(notice) {
                 Some(Aside::Undone(name)) => self.adopt_name(name),

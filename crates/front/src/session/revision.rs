@@ -8,8 +8,8 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
-use sql::{Answer, Column};
-use values::SqlError;
+use sql::{Answer, Column, steering::Aside};
+use values::{Level, SqlError};
 
 use super::{
     Session,
@@ -42,6 +42,8 @@ pub struct Draft {
 enum Saying {
     /// With the columns as the client knows them, and how long an EXPLAIN ANALYZE took.
     Answer(Reply, Option<Arc<[Column]>>, Option<Duration>),
+    /// Those of this level or above. There may have been none at first.
+    Notices(Level),
     /// Its cursor, as it was at first.
     Declaration(Box<Cursor>),
     /// The same, for one that its stored code has left open.
@@ -79,13 +81,18 @@ impl<B: Backend> Session<'_, B> {
     pub(super) fn answer_for_now(&mut self, query: Option<u64>, reply: Reply, mut answer: Answer) {
         let portal =
             if let Reply::Rows { fetch: Some(fetch), .. } = &reply { Some(fetch.portal) } else { None };
+        let has_just_run = query.is_some();
         let query = self.revisions().and_then(|revisions| {
             query.or_else(|| revisions.sources.get(&portal?).copied()).filter(|&it| revisions.unheard.has(it))
         });
         let Some(query) = query.filter(|_| answer.window.is_none()) else {
             return self.answer(reply, answer);
         };
+        let start = self.replies.bytes.len();
         self.tell(&std::mem::take(&mut answer.notices));
+        if has_just_run {
+            self.note_draft(query, start, Saying::Notices(self.least_level()));
+        }
         let (mut again, start) = (reply.clone(), self.replies.bytes.len());
         if let Reply::Rows { fetch: Some(Fetch { is_untyped, .. }), .. } = &mut again {
             *is_untyped = false;
@@ -184,7 +191,8 @@ impl<B: Backend> Session<'_, B> {
             if let Some(answer) = answers.get_mut(query) {
                 self.say_again(saying, answer, &mut cursors);
             }
-            if self.replies.bytes.len() == start {
+            let may_be_empty = matches!(saying, Saying::Notices(_)) && answers.contains_key(query);
+            if self.replies.bytes.len() == start && !may_be_empty {
                 self.replies.extend_from(&old, bytes.clone());
             }
             (copied, *bytes) = (bytes.end, start..self.replies.bytes.len());
@@ -203,7 +211,7 @@ impl<B: Backend> Session<'_, B> {
         self.revisions().expect("it has just been found").drafts = drafts;
     }
 
-    /// If it writes no reply, the old one stays.
+    /// If it writes no reply, the old one stays, unless that is a notice.
     fn say_again(&mut self, saying: &Saying, answer: &mut Answer, cursors: &mut BTreeMap<PortalId, Cursor>) {
         match (saying, answer.failure()) {
             (Saying::Answer(reply, columns, analyzed), None) => {
@@ -215,6 +223,10 @@ impl<B: Backend> Session<'_, B> {
                 if let Reply::Rows { fetch: Some(Fetch { limit, .. }), .. } = reply {
                     answer.split_off_rows(limit.unwrap_or(usize::MAX));
                 }
+            }
+            (Saying::Notices(least), None) => {
+                let raised = answer.notices.iter().filter(|it| Aside::in_notice(it).is_none());
+                self.tell_from(*least, &Vec::from_iter(raised.cloned()));
             }
             (Saying::Declaration(first), None) => {
                 answer.columns.clone_from(&first.at_hand.columns);

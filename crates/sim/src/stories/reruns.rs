@@ -126,12 +126,12 @@ pub async fn a_rerun_passes_the_writers_that_wait_for_it(cluster: &Cluster) -> S
     ended.and(written).map(drop).map_err(|failure| Halt::Wrong(format!("a writer got {failure}")))
 }
 
-/// Its notice gives a busy row away, and cannot be revised. So every run conflicts.
+/// It puts a busy row into a setting, which cannot be revised. So every run conflicts.
 pub async fn slow_reruns_end_in_time(cluster: &Cluster) -> Step {
     let create = "CREATE TABLE t AS SELECT 0 AS n; CREATE TABLE d1.public.t AS SELECT 0 AS n";
     let (mut whole, mut plain) = two_clients(cluster, create, secs(3)).await?;
     let request = format!(
-        "BEGIN; UPDATE t SET n = n + 1 RETURNING n; DO $$ BEGIN RAISE NOTICE '%', (SELECT n FROM t); END $$; \
+        "BEGIN; UPDATE t SET n = n + 1 RETURNING n; DO $$ BEGIN PERFORM set_config('app.n', n::text, true) FROM t; END $$; \
          SAVEPOINT a; UPDATE d1.public.t SET n = {SLOW_ONE}; \
          DISCARD SEQUENCES; ROLLBACK TO a; UPDATE d1.public.t SET n = 1; COMMIT"
     );
