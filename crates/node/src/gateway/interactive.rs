@@ -592,7 +592,10 @@ impl Transaction for Interactive {
                     && next.terms.as_of == first.terms.as_of
                     && !next.statement.is_guard()
             };
-            while let Some(next) = statements.next_if(is_alike) {
+            // A later statement's lock may move them all to a newer snapshot, which must not change what a `setval` answers.
+            while !group.last().is_some_and(Statement::sets_sequence)
+                && let Some(next) = statements.next_if(is_alike)
+            {
                 group.push(next.statement);
             }
             let (shard, began) = (ShardId(first.database), self.client.node.shared.host.now());

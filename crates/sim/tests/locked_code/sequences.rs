@@ -117,3 +117,27 @@ fn a_step_whose_sequence_is_exhausted_keeps_no_lock() {
         });
     }
 }
+
+#[test]
+fn setval_answers_what_it_has_set() {
+    for (set, expected) in [
+        ("SELECT setval('s', cents) FROM balance FOR UPDATE", ["500", "500"]),
+        ("UPDATE balance SET cents = cents + 1 RETURNING setval('s', cents)", ["501", "501"]),
+        ("SELECT setval('s', cents) FROM balance; LOCK balance", ["40001", "100"]),
+    ] {
+        for opening in OPENINGS {
+            on_three_nodes(async |cluster| {
+                let (mut setter, mut holder) =
+                    two_after(cluster, "CREATE TABLE scratch (n int); CREATE SEQUENCE s").await;
+                setter.say(opening).await;
+                holder.say(super::LOCK).await;
+                let [told, _] = behind(cluster, (&mut setter, set), (&mut holder, super::SET_TO_500)).await;
+                assert_eq!(
+                    [told, holder.say("SELECT last_value FROM s").await],
+                    expected,
+                    "{opening}; {set}"
+                );
+            });
+        }
+    }
+}

@@ -53,6 +53,8 @@ impl Lacking {
     }
 
     pub fn after(mut self, earlier: &[Answer]) -> Prelude {
+        // A row's outputs are worked out before its lock is noted. PostgreSQL does that again once it has the lock.
+        self.needed += self.locks[self.needed..].iter().take_while(|it| !it.1).count();
         let (locks, mut own) = (&mut self.locks[..self.needed], Answer::counted(Command::Select, 0));
         locks.sort_by_key(|it| it.1);
         own.locks = locks.iter().map(|it| it.0).collect();
