@@ -16,6 +16,6 @@ The statement's next locks are taken first as well, since `RETURNING setval(...)
 
 **Cost.** No round trip is added unless the snapshot has to move. A lock is held for one more round trip between nodes, or for one to the bucket when the reservation needs that.
 
-An UPDATE without `RETURNING` keeps no other such writer waiting, so it puts no ids in order.
+An UPDATE without `RETURNING` keeps no other such writer waiting, so it [puts no ids in order](bug-a-blind-update-puts-no-ids-in-order.md).
 
 The tests are in `sim/tests/locked_code/sequences.rs`.
