@@ -193,6 +193,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 
 | Area | Entry | Status |
 |---|---|---|
+| committing | [An UPDATE without RETURNING puts no ids in order](bug-a-blind-update-puts-no-ids-in-order.md) | open |
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
 | committing | [Locks missed rows, and waits for them failed](bug-locks-missed-rows-and-waits-failed.md) | open |
 | committing | [Readers that write elsewhere halve a writer's commits](bug-readers-halve-a-writers-commits.md) | open |
@@ -498,6 +499,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A job that was given back cost its worker the next one](bug-a-job-that-was-given-back-cost-the-next.md) | fixed |
 | sessions | [A listener of the fleet missed channels that have a dot](bug-a-listener-of-the-fleet-misses-dotted-channels.md) | fixed |
 | sessions | [A long load waited for newcomers to catch up](bug-a-long-load-waited-for-newcomers.md) | fixed |
+| sessions | [A notice made a whole transaction conflict](bug-a-notice-made-a-whole-transaction-conflict.md) | fixed |
 | sessions | [A query that asked about its session lost its notification](bug-a-notification-beside-a-session-function-was-dropped.md) | fixed |
 | sessions | [A pipelined FETCH had no description](bug-a-pipelined-fetch-had-no-description.md) | fixed |
 | sessions | [A procedure across databases ignored advisory locks](bug-a-procedure-across-databases-ignored-advisory-locks.md) | fixed |
