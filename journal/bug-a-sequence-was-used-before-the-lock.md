@@ -13,6 +13,7 @@ An independent test of transactions, run by a model, found both with no fault.
 One reservation still serves many calls. The locks between them are taken first too. But if one of those is a later statement's, or its key may be a made-up value, it is not waited for, and the reservation ends there.
 At first none of them was waited for. A loop over 3,000 accounts beside ten lockers then ran again for each busy row, and took 0.7 s where it had taken 0.4.
 The statement's next locks are taken first as well, since `RETURNING setval(...)` is worked out before its row's lock is noted. A statement that calls `setval` ends its step, so that a later one's lock cannot change its answer unseen.
+The first version stopped checking a step's snapshot once it had run to its end, even if that answer was withheld for a joint snapshot. An independent test of the fix got stale reads under a lock, and then 40001.
 
 **Cost.** No round trip is added unless the snapshot has to move. A lock is held for one more round trip between nodes, or for one to the bucket when the reservation needs that.
 

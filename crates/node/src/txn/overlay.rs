@@ -182,7 +182,10 @@ impl Overlays {
             }
             locks = pin.locks;
         };
-        pin.locks.iter().for_each(|holder| holder.is_interrupted.store(ran.short.is_some(), SeqCst));
+        // Any other may yet be withheld, and its joint snapshot must then be checked.
+        if ran.short.is_some() || reveal.when_settled || footing == Footing::Newest {
+            pin.locks.iter().for_each(|holder| holder.is_interrupted.store(ran.short.is_some(), SeqCst));
+        }
         if let Some(short) = ran.short {
             if let (Some(holder), Some(claim)) = (pin.locks, part.claim) {
                 self.pins.bequests.keep(shard, claim, holder);

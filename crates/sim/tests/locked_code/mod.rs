@@ -794,7 +794,6 @@ fn a_definition_that_renames_rows_waits_for_their_locks() {
         ),
         (format!("{parent}; {JOBS}"), "TABLE every ATTACH PARTITION jobs DEFAULT"),
         (keyed.into(), "TYPE kind RENAME VALUE 'a' TO 'b'"),
-        ("CREATE TABLE jobs (id int, note int)".into(), "TABLE jobs ALTER note TYPE text"),
         (JOBS.into(), "TABLE jobs ALTER id TYPE int USING id + 1"),
     ] {
         on_three_nodes(async |cluster| {
@@ -985,5 +984,18 @@ fn known_bug_very_many_locks_fail_a_reader_that_locks_late() {
         }
         let told = reader.say("SELECT id FROM jobs WHERE id = 0 FOR UPDATE").await;
         assert_eq!(told, "0", "it cannot lock an untouched row");
+    });
+}
+
+#[test]
+fn a_row_without_a_key_stays_locked_when_its_table_is_retyped() {
+    on_three_nodes(async |cluster| {
+        let set_up = "CREATE TABLE jobs (id int, note int); INSERT INTO jobs VALUES (1), (2); DELETE FROM jobs WHERE id = 1";
+        let (mut worker, mut other) = two_after(cluster, set_up).await;
+        assert_eq!(worker.say(&format!("BEGIN; {NEXT_JOB}")).await, "2");
+        assert_eq!(
+            [other.say("ALTER TABLE jobs ALTER note TYPE text").await, other.say(NEXT_JOB).await],
+            ["", ""]
+        );
     });
 }

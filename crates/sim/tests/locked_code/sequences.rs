@@ -155,3 +155,24 @@ fn known_bug_an_update_without_returning_puts_no_ids_in_order() {
         assert_eq!(last, first.say("TABLE balance").await, "the last entry has an old balance");
     });
 }
+
+#[test]
+fn a_lock_that_draws_in_a_second_database_sees_its_last_holder() {
+    on_three_nodes(async |cluster| {
+        two_after(cluster, "CREATE SEQUENCE mill.public.s").await;
+        let work = async |number: usize| {
+            let mut client = Client::new(cluster, number).await;
+            for _ in 0..30 {
+                client.say("BEGIN; INSERT INTO noise VALUES (1) RETURNING n").await;
+                let cents = client
+                    .say("SELECT cents, nextval('mill.public.s') FROM mill.public.balance FOR UPDATE")
+                    .await;
+                assert_eq!(
+                    client.say(&format!("UPDATE mill.public.balance SET cents = {cents} + 1; COMMIT")).await,
+                    ""
+                );
+            }
+        };
+        join_all((0..6).map(work)).await;
+    });
+}

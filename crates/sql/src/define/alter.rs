@@ -596,8 +596,7 @@ impl Definer<'_> {
     pub(super) fn rebuild(&self, id: Id, changed: &[(usize, String)]) -> Result<()> {
         let table = self.catalog.table(id);
         let name = layout::table(table);
-        if table.primary_key().is_none() || changed.iter().any(|(at, _)| layout::locator(table).contains(at))
-        {
+        if changed.iter().any(|(at, _)| layout::locator(table).contains(at)) {
             self.runner.connection.context().locks.note_new_row_names(self.catalog.locked_as(table));
         }
         self.sqlite(&format!("ALTER TABLE {name} RENAME TO {OLD_TABLE}"))?;
@@ -609,9 +608,16 @@ impl Definer<'_> {
                 _ => STORED.value(table, position).sql,
             };
         let values = table.columns.iter().enumerate().map(value).collect::<Vec<_>>().join(", ");
-        self.run(&format!("INSERT INTO {name} SELECT {values} FROM {OLD_TABLE} t")).map_err(|error| {
-            table.primary_key().into_iter().fold(error, |error, key| duplicated(error, table, key))
-        })?;
+        // Without a key, a lock names its row by the rowid.
+        let (columns, rowid) = match table.primary_key().is_none() && !changed.is_empty() {
+            true => (0..table.columns.len() + 1, ", t.rowid"),
+            false => (0..table.columns.len(), ""),
+        };
+        let columns = Vec::from_iter(columns.map(|at| layout::column(table, at))).join(", ");
+        self.run(&format!("INSERT INTO {name} ({columns}) SELECT {values}{rowid} FROM {OLD_TABLE} t"))
+            .map_err(|error| {
+                table.primary_key().into_iter().fold(error, |error, key| duplicated(error, table, key))
+            })?;
         self.sqlite(&format!("DROP TABLE {OLD_TABLE}"))?;
         if table.columns.iter().any(|column| column.dropped) {
             self.runner.connection.file.note_deletion();
