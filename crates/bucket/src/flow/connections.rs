@@ -18,7 +18,7 @@ use host::Instant;
 use super::timing::{LONGEST_WAIT, SLOWEST};
 
 /// We stay this far below what was refused. The connections that are left idle are there for urgent requests.
-/// Only whole ones are left, or a node that has a dozen would give up one in six.
+/// Until one of those is turned away we round up, or a node that has a dozen would give up one in six.
 const SHARE: f64 = 0.9375;
 /// One answer raises the limit by this much for each [`SLOWEST`] that requests are queueing.
 const GROWTH: f64 = 1.0 / 16.0;
@@ -64,7 +64,9 @@ impl Connections {
     pub fn note_refusal(&mut self, others: usize, now: Instant) {
         if others >= FEWEST {
             if now < self.refused_until {
-                (self.learnt, self.moved_at) = (Some((others as f64 * SHARE).ceil()), now);
+                let limit = others as f64 * SHARE;
+                (self.learnt, self.moved_at) =
+                    (Some(if self.is_room_owed { limit } else { limit.ceil() }), now);
             }
             self.refused_beside = others;
             self.refused_until = (self.refused_until.max(now) + SLOWEST).min(now + LONGEST_WAIT);

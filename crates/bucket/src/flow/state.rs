@@ -206,8 +206,8 @@ impl State {
         let is_refused = matches!(fault, Fault::Throttled);
         // A connection that ends sooner than any request is served was turned away.
         if matches!(fault, Fault::Disconnected(_)) && now - sent <= self.timing.baseline {
-            self.admission.connections.note_refusal(self.admission.in_flight(), now);
             self.admission.connections.is_room_owed |= flight.request.class.is_urgent();
+            self.admission.connections.note_refusal(self.admission.in_flight(), now);
         }
         self.counts.throttled += u64::from(is_refused);
         self.counts.failed += u64::from(!is_refused);
