@@ -202,6 +202,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [Healthy nodes are replaced, and storms only count it](bug-healthy-nodes-are-replaced.md) | open |
 | failover | [Waits that miss their bars on a busy host](bug-waits-on-a-busy-host.md) | open |
 | failover | [Restarts on a narrow bucket, and on one partition](restarts-on-a-narrow-bucket.md) | open |
+| storage | [A concurrent index can outgrow a small node](bug-a-concurrent-index-outgrows-a-small-node.md) | open |
 | storage | [A COPY of scattered keys outgrows its node](bug-a-spilling-copy-kept-unchanged-pages.md) | open |
 | storage | [A tiny node outgrows its memory](bug-a-tiny-node-outgrows-its-memory.md) | open |
 | storage | [Cases that the fixes for damage and erasure left](bug-what-damage-and-size-still-keep.md) | open |
@@ -326,6 +327,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [A fault made a copy time out](bug-a-fault-made-a-copy-time-out.md) | fixed |
 | storage | [One lost object silently undid commits, though another showed the loss](bug-a-lost-object-gives-old-rows.md) | fixed |
 | storage | [One lost pin let a template delete its copy's pages](bug-a-lost-pin-deleted-a-copys-pages.md) | fixed |
+| storage | [A pack closed just before its last members came](bug-a-pack-closed-before-its-last-member.md) | fixed |
 | storage | [A pin outlived its manifest, and a drop lost its stand-in](bug-a-pin-and-a-drop-met-bad-timing.md) | fixed |
 | storage | [An idle copy from before the upgrade never got its second pin](bug-an-idle-copy-never-got-its-second-pin.md) | fixed |
 | storage | [Cold transactions together held any amount of pages](bug-cold-transactions-hold-too-much.md) | fixed |

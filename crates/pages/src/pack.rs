@@ -34,7 +34,7 @@ use crate::{
 };
 
 /// How long a pack waits for other snapshots to begin, and then for those that have begun. A slower one does without it.
-const GATHERING: Duration = Duration::from_millis(20);
+const GATHERING: Duration = Duration::from_millis(60);
 const PATIENCE: Duration = Duration::from_millis(600);
 /// A pack is at most this many times as large as a member may be.
 const LARGEST_MEMBERS: usize = 4;
