@@ -24,6 +24,8 @@ Two more such tests lost an outbox's events, a backfill inside the replacing tra
 From format 13 on, a publication that is dropped or renamed leaves a hidden *trace* in the catalog until its name is taken again. A transaction that changes one of its tables logs that table's description, with no rows. A stream stops before such a commit, and compares nothing.
 A database keeps its last eight traces. Without one, as before a name's first publication, tables are still compared. No change there was ever published.
 
+An independent test of that fix, run by a model, lost rows of a table that only the new publication had, since a trace marks only the old one's. Tables are now compared too, unless the trace has all of them.
+
 **Cost.** After DROP PUBLICATION, each transaction still logs a description of each such table that it writes, and bulk writes to them go a row at a time, as they did while it existed. A stream decodes its own database's descriptions once more.
 
 The tests are in `crates/sim/tests/feed/gaps.rs`.

@@ -59,6 +59,14 @@ impl Publication {
     /// `import` and `migrate` keep their progress in tables whose names begin with this, which no subscriber has.
     pub const NEVER_PUBLISHED: &str = "bucketbound_";
 
+    /// The id of every [trace](Self::trace).
+    pub const TRACE: Id = 0;
+
+    pub fn covers(&self, other: &Self) -> bool {
+        self.has_all_tables
+            || !other.has_all_tables && other.members.iter().all(|it| self.members.contains(it))
+    }
+
     pub fn is_of_fleet(&self) -> bool {
         !self.databases.is_empty()
     }
@@ -67,7 +75,7 @@ impl Publication {
     /// tables still describes them. So a slot that is asked for the name can stop there.
     pub fn trace(&self) -> Self {
         Self {
-            id: 0,
+            id: Self::TRACE,
             name: Self::name_of_trace(&self.name),
             operations: Operations::default(),
             ..self.clone()

@@ -2,7 +2,7 @@
 //!
 //! A database records a row only for the publications that it then has. So a stream that is asked for a younger one, or for one
 //! that was dropped and made again, must stop where PostgreSQL would. A dropped one leaves a [trace](Publication::trace), which
-//! marks each commit that it would have published. Where there is none, its tables are compared at both ends of the stretch.
+//! marks each commit that it would have published. Unless that has all of the new one's tables, they are compared at both ends too.
 
 use sql::feed::{Described, Lsn, Publication, Record, records};
 use values::{Result, SqlError, SqlState};
@@ -65,7 +65,10 @@ impl<B: Backend> Session<'_, B> {
                 *if self.meant_at(middle, wanted).await? == meant { &mut last } else { &mut next } = middle;
             }
             let successor = self.meant_at(next, wanted).await?;
-            if let (None, Some(id)) = (meant, successor) {
+            if let Some(id) = successor.filter(|&id| id != Publication::TRACE)
+                && meant.is_none_or(|id| id == Publication::TRACE)
+                && !self.is_traced([after, last], &wanted.name, (next, id)).await?
+            {
                 let tables = self.tables_at(next, id).await?;
                 if self.sums_at(after, &tables).await? != self.sums_at(last, &tables).await? {
                     return Ok(Some(Gap { after, error: was_missing(&wanted.name, last) }));
@@ -82,6 +85,18 @@ impl<B: Backend> Session<'_, B> {
         let itself = all.iter().find(|it| it.id == wanted.id);
         let names = [wanted.name.clone(), Publication::name_of_trace(&wanted.name)];
         Ok(itself.or_else(|| all.iter().find(|it| names.contains(&it.name))).map(|it| it.id))
+    }
+
+    /// Whether at both `ends` the trace of this name had every table of a later publication.
+    async fn is_traced(&mut self, ends: [u64; 2], name: &str, (made_at, id): (u64, u32)) -> Result<bool> {
+        let (later, name) = (self.all_publications_at(made_at).await?, Publication::name_of_trace(name));
+        let Some(later) = later.iter().find(|it| it.id == id) else { return Ok(false) };
+        for end in ends {
+            if !self.all_publications_at(end).await?.iter().any(|it| it.name == name && it.covers(later)) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// An array of their oids.

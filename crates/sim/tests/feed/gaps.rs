@@ -16,6 +16,12 @@ fn a_slot_stops_exactly_if_its_tables_changed_while_its_publication_was_missing(
             (&[PUBLISH, CREATE, DROP, WRITE, PUBLISH], "42704"),
             (&[PUBLISH, CREATE, &replace, DROP, WRITE, PUBLISH, &replace], "42704"),
             (&[CREATE, "DROP TABLE dues; CREATE TABLE dues AS SELECT 7 AS n", PUBLISH], "42704"),
+            (
+                &[PUBLISH, CREATE, DROP, "DROP TABLE dues; CREATE TABLE dues AS SELECT 7 AS n", PUBLISH],
+                "42704",
+            ),
+            (&["CREATE PUBLICATION feed", CREATE, DROP, WRITE, PUBLISH], "42704"),
+            (&["CREATE PUBLICATION feed", CREATE, DROP, PUBLISH], "1"),
             (&[CREATE, "DROP TABLE dues; CREATE TABLE dues (n int)", PUBLISH], "1"),
             (&[CREATE, "CREATE TABLE other AS SELECT 1", "CREATE INDEX ON dues (n)", PUBLISH], "1"),
             (&[PUBLISH, CREATE, WRITE, DROP, PUBLISH], "2"),
