@@ -76,7 +76,7 @@ fn a_groups_snapshots_take_one_request_and_a_successor_reads_their_past() {
         let stored = || cluster.bucket.keys("/pack/").len() + cluster.bucket.keys("/db/").len();
         let before = stored();
         change(cluster, names, 4).await;
-        assert_eq!(stored() - before, 4, "{:?}", ["/pack/", "/db/"].map(|it| cluster.bucket.keys(it)));
+        assert_eq!(stored() - before, 4);
         restart(cluster).await;
         expect_changes(cluster, names, 7).await;
         assert_eq!(

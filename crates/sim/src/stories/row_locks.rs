@@ -79,6 +79,11 @@ pub async fn a_lost_lock_makes_no_deadlock(cluster: &Cluster) -> Step {
     }
     cluster.kill(owner);
     cluster.expect(async || second.query(&format!("ROLLBACK; BEGIN; {}", lock(near))).await.is_ok()).await?;
+    // A cycle would end its wait too, so only without one does it show that COMMIT has not waited.
+    if cluster.dice.chance(0.5) {
+        let ended = cluster.world.timeout(secs(10), first.query("COMMIT")).await;
+        return ended.map(drop).ok_or(Halt::Wrong("COMMIT waited for a lock that it had lost".into()));
+    }
     let commit = async {
         cluster.sleep(millis(500)).await;
         first.query("COMMIT").await

@@ -117,7 +117,13 @@ async fn read_a_log(cluster: &Cluster, bytes: usize, folder: &str, limit: Durati
         cluster.world.spawn(async move { drop(client.query(&sql).await) });
         cluster.sleep(millis(10)).await;
     }
-    cluster.expect(async || cluster.bucket.stored_bytes(folder) >= bytes).await?;
+    let stored = || {
+        let spares = cluster.bucket.keys(folder).into_iter();
+        let spares = spares.filter(|key| key.contains("/segment/") && protocol::keys::original(key) != key);
+        cluster.bucket.stored_bytes(folder)
+            - spares.map(|key| cluster.bucket.stored_bytes(&key)).sum::<usize>()
+    };
+    cluster.expect(async || stored() >= bytes).await?;
     cluster.sleep(millis(500)).await;
     cluster.kill(owner);
     cluster.bucket.link.resize(NARROW);
