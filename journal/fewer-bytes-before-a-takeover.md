@@ -20,6 +20,8 @@ A node that was refused beside 12 connections took 11.25 for its limit, and so u
 | Fewer batches, rounding up, and Zstandard for segments below the top level | 19.9, 19.8, 18.5 | Yes, without the first |
 | That, with blocks of 16 KB | 19.9, 20.9, 19.2 | No |
 
+Always to round up left a log no connection, as `a_crowd_leaves_the_log_some_of_a_dozen_connections` showed. So a node does not while one of its writes is being turned away. The figures here are from before that.
+
 Three seeds show little. With what is kept, CI's eight seeds and eight new ones had queues of 19.6 to 21.4 s and outages of 24.2 to 28.2 s, and gave nothing up.
 CI's eight had had outages of 26.8 to 29.8 s. `the_month_end_gives_nothing_up_when_every_node_restarts_twice` is an ordinary test again.
 
@@ -28,7 +30,7 @@ CI's eight had had outages of 26.8 to 29.8 s. `the_month_end_gives_nothing_up_wh
 Segments were up to nine tenths of what the slow server sent while databases were being opened. A log's segments lie under four prefixes, and nearly every takeover needs each segment.
 And a dead log's tail, of up to a megabyte, took 3 to 6 s to upload there, while all of that log's databases waited.
 
-- **A segment of 32 KiB to 16 MiB gets a spare** under the next prefix, from format 13, unless its own upload was late. A takeover reads the spare if flow control has found the first prefix slow.
+- **A segment of 32 KiB to 16 MiB gets a spare** under the next prefix, from format 13, unless its own upload was late, or a recent one to that prefix. A takeover reads the spare if flow control has found the first prefix slow.
   Nothing relies on it: a lost segment is an error as before, and a spare that is missing or damaged is passed over. It is deleted with its segment, and one that lands late goes in the hourly sweep.
 - **A tail of over 128 KiB is divided** among the four prefixes.
 
@@ -44,6 +46,31 @@ At 5% on seven nodes, four seeds had 15.7 to 18.5 s before, and 11.7 to 19.4 s w
 
 What still misses on three nodes is bad luck with hashes. In seed 5, three of one log's four prefixes are slow. In others two of the three new logs lie on the slow server, which cannot carry them at that rate.
 To carry no batches for a while after the takeovers did not help there. Left to try: a log that leaves a server which is only full.
+
+With `--rounds twice,slow` on three nodes, seeds 0 to 5 had outages of 20.1, **50.8, 72.3,** 13.4, **36.4** and 19.7 s in the second round. That is worse than the 22.3 to 35.3 s recorded before, though seed 3 took 51.4 s on 72f09c61.
+In the three that missed, every database had answered by 18 s, and the load then never caught up. Spares were still being sent to the slow server. They no longer are, and we have not run those seeds again.
+
+## On real processes
+
+Three alternate runs of each release build, without link-time optimisation, at half size on a quiet machine of 32 cores. Every answer was right, and no node was fenced.
+
+```sh
+bucketbound scale restart --nodes 25 --merchants 20000 --size 5GB --rate 15000 --askers 1000 --bandwidth 100MB --connection-limit 2000 \
+    --warm-up 130s --rounds twice,slow --round-limit 110s --node-flags "--memory 1GiB --threads 2 --cache-size 512MiB"
+```
+
+| | a3d88760 | 6bb6b836 |
+|---|---|---|
+| `twice`: all had answered (s) | 21.7, 23.3, 19.4 | 19.6, 20.0, 18.9 |
+| Longest outage (s) | **33.8, 43.2,** 26.9 | 27.3, 28.4, 27.3 |
+| Given up | 46, 225, 1 | 110, 0, 0 |
+| `slow`: all had answered (s) | 28.8, 22.6, 23.8 | 24.8, **30.2,** 28.7 |
+| Longest outage (s) | **42.8, 40.7, 48.9** | **45.9, 51.6, 46.8** |
+| Given up | 1,469, 1,261, 5,011 | 1,809, 2,712, 3,411 |
+| Caught up (s) | 82, 70, 106 | Not in 110, not in 110, 103 |
+
+**So `twice` kept the 30 s, and `slow` is no better than the last release,** which stores each batch only once. The spares' gain has shown only in the simulator.
+There the round follows one on a full link, where few spares may have been stored. We did not count them. Two runs also had hundreds or thousands of retries a second as they ended, which the last release's did not.
 
 **The cost** is one more PUT for each compaction of a busy log, about twice the uploads of segments, and their compression. No commit waits for any of it.
 

@@ -29,3 +29,10 @@ async fn an_undone_setting_is_empty_however_many_there_are() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "SET LOCAL guard.row")]
+async fn known_bug_a_session_runs_out_of_names_for_settings() {
+    let sets = String::from_iter((0..2000).map(|number| format!("SET LOCAL guard.row{number} = '1'; ")));
+    crate::written::differs(&format!("BEGIN; {sets}COMMIT")).await;
+}

@@ -454,3 +454,18 @@ fn a_dump_has_no_publication_of_the_fleet() {
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "0A000")]
+fn known_bug_a_poll_in_a_with_that_is_used_twice_is_refused() {
+    on_one_node(100 * SECOND, async |cluster| {
+        let own = async |sql| ask_as(cluster, "postgres", "shop", sql).await;
+        for sql in ["CREATE PUBLICATION feed FOR ALL TABLES", CREATE, "INSERT INTO balance VALUES (1)"] {
+            assert_eq!(own(sql).await, if sql == CREATE { "slot" } else { "" });
+        }
+        let poll = "WITH x AS (SELECT * FROM pg_logical_slot_get_binary_changes('slot', NULL, NULL, \
+            'proto_version', '1', 'publication_names', 'feed')) \
+            SELECT count(*) FROM x WHERE get_byte(data, 0) = ascii('I') AND lsn IN (SELECT lsn FROM x)";
+        assert_eq!(own(poll).await, "1");
+    });
+}
