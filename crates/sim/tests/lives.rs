@@ -25,12 +25,13 @@ fn a_name_needs_no_manifest_of_a_database_that_was_dropped() {
         on_one_node(20 * SECOND, async |cluster| {
             cluster.sleep(60 * SECOND).await;
             let manifest = cluster.bucket.keys("/shop/image/").remove(0);
-            if is_lost_first {
-                cluster.bucket.lose(&manifest);
-            }
             let mut client = cluster.log_in(0).await.unwrap();
             for sql in before {
-                client.query(sql).await.unwrap();
+                // A read would rightly fail without it, unless it happened to be cached.
+                if is_lost_first && sql.starts_with("DROP") {
+                    cluster.bucket.lose(&manifest);
+                }
+                client.query(sql).await.unwrap_or_else(|failure| panic!("{sql}: {failure}"));
             }
             cluster.bucket.lose(&manifest);
             restart(cluster).await;
