@@ -241,6 +241,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A sealer acted on the only copy of a decision](bug-a-sealer-acted-on-one-copy.md) | fixed |
 | committing | [A sequence was drawn from or set before the lock was held](bug-a-sequence-was-used-before-the-lock.md) | fixed |
 | committing | [A stall of 0.7 s refused payments that were sent whole](bug-a-short-stall-refused-payments.md) | fixed |
+| committing | [A slow payment gave up on a node that was rejoining](bug-a-slow-payment-gave-up-on-a-rejoining-node.md) | fixed |
 | committing | [When a paused node came back, its busiest database's backlog stalled bystanders for over a second](bug-a-stand-in-coordinated-a-busy-database.md) | fixed |
 | committing | [A whole payment across databases starved behind lockers](bug-a-whole-payment-starves-behind-lockers.md) | fixed |
 | committing | [An upgrade failed the open transactions of workers](bug-an-upgrade-failed-open-workers.md) | fixed |

@@ -27,6 +27,7 @@ use crate::{
     proof::Proof,
     rpc::{
         deadline::Deadline,
+        link::HANG_UP_AFTER,
         message::{Notice, Reply, Request, Vote},
         peers::Peers,
         plan::{Goal, Plan, Results},
@@ -39,6 +40,8 @@ use crate::{
 /// A gateway tries again only in a transaction's first second. One that has waited its turn or done slow work would be
 /// refused very late, for trouble that is not its fault, so we run it again ourselves.
 const RERUNS: usize = 3;
+/// A participant that has been away refuses us while it [rejoins](Peers::is_rejoining). So many more outlast that.
+const RERUNS_FOR_A_REJOINER: u128 = HANG_UP_AFTER.as_millis().div_ceil(VOTE_TIME.as_millis());
 
 /// The undecided transaction that a prepare depends on, and where that prepare is stored.
 type Voted = (Option<TxnId>, (IncarnationId, Stored));
@@ -92,7 +95,7 @@ impl Coordinator {
             return Err(Refusal::unexpected(Reply::Done));
         }
         let (mut progress, mut reruns) = (Progress::before_any_attempt(plan), 0..RERUNS);
-        let mut behind_rows = None;
+        let (mut behind_rows, mut for_a_rejoiner) = (None, 0..RERUNS_FOR_A_REJOINER);
         loop {
             // Finding a sequencer can take a while, so it too happens before the locks.
             let locked = async {
@@ -122,7 +125,9 @@ impl Coordinator {
                 }
                 _ => return decided,
             };
-            if !must_finish(&progress) || cancel.initialized() || reruns.next().is_none() {
+            let may_rerun =
+                reruns.next().is_some() || cause == Cause::Unreachable && for_a_rejoiner.next().is_some();
+            if !must_finish(&progress) || cancel.initialized() || !may_rerun {
                 return decided;
             } else if !pause.is_zero() {
                 self.host.sleep(pause).await;

@@ -82,6 +82,7 @@ pub async fn a_lost_lock_makes_no_deadlock(cluster: &Cluster) -> Step {
     // A cycle would end its wait too, so only without one does it show that COMMIT has not waited.
     if cluster.dice.chance(0.5) {
         let ended = cluster.world.timeout(secs(10), first.query("COMMIT")).await;
+        let ended = ended.filter(|it| it.as_ref().err().and_then(Failure::code) != Some("40P01"));
         return ended.map(drop).ok_or(Halt::Wrong("COMMIT waited for a lock that it had lost".into()));
     }
     let commit = async {
