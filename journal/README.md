@@ -693,6 +693,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | testing | [A second reading of moved tables, seats, guests and the timed tests](second-reading-moves-and-timed-tests.md) | done |
 | testing | [A second reading of the fixes to names, and of the stricter comparisons](second-reading-names-and-comparisons.md) | done |
 | testing | [A second reading of the fixes to names](second-reading-names.md) | done |
+| testing | [A second reading of the tests that changed with the fixes of outages](second-reading-outages-and-spares.md) | done |
 | testing | [A second reading of reruns, and of how a node is shared](second-reading-reruns-and-sharing.md) | done |
 | testing | [A second reading of the fixes for sessions](second-reading-sessions.md) | done |
 | testing | [A second reading of the tests for sick nodes and restarts](second-reading-sick-nodes-and-restarts.md) | done |

@@ -47,7 +47,7 @@ None gives other rows of an application's tables, beyond what PostgreSQL leaves 
 | 25 | `DROP ROLE` cannot look into every database, so nothing stops it, and later lines miss the role | dependency 16 17 21 24 25 28 29 109 111 113 115 116; event_trigger 163 177 280 283; matview 232; merge 1567; privileges 1750 1751 1753; publication 1158; rowsecurity 1791 1796 1805 |
 | 16 | We ask for more. Temporary tables, `DROP OWNED` and `REASSIGN OWNED` need `CREATE` on the database. A write through two views needs its privilege on every column that the outer one uses. An upsert fails on a hidden row before its `WHERE`, and a grant before its columns are found | cluster 194; database 23 27; dependency 58; maintain_every 10 11; privileges 1121; rowsecurity 821 2154; updatable_views 692 709 723 729 745 1799 1801 |
 | 12 | Types, languages, tablespaces and catalogs have no privileges, and `pg_toast` and most predefined roles do not exist | create_index 4750 4757; privileges 757 844 845 1402 1422 1858 1859 1863 1864; tablespace 404 |
-| 7 | `pg_shdepend` is empty, a policy may be spelt as it was written, and what a superuser creates is shown as `postgres`'s | privileges 1542 1547 1672; rowsecurity 112 359 1766 1785 |
+| 5 | `pg_shdepend` is empty, a policy may be spelt as it was written, and what a superuser creates is shown as `postgres`'s | privileges 1542 1547 1672; rowsecurity 1766 1785 |
 | 5 | A failed `CREATE INDEX CONCURRENTLY` leaves no invalid index here, and `REINDEX` has nothing to do | create_index 4010 4328 4596 4598 4605 |
 | 2 | We give the right answer where PostgreSQL meets a limit of its own: a long pattern, and `money` in a recursive `UNION` | regex 110; with 35 |
 | 2 | A planner's setting that we ignore takes `NaN`, and a search path of one space is shown as empty | guc 151; namespace 7 |

@@ -27,3 +27,18 @@ The same, with `--rate 60000,120000`. Every answer was right, and `demo` passed 
 | The cost of a million | $0.044 | $0.072 |
 
 So the processor time is 11 to 13% more, and the bill 64 to 72% more. The host withheld processors in several runs, so the p99 at 120,000 tx/s shows nothing.
+
+## With spare segments, and the fixes of outages
+
+The same again. The books were right in every run, and `demo` passed on both builds.
+
+| | a3d88760 | fd569587 |
+|---|---|---|
+| At 60,000 tx/s: µs for each transaction | 172, 153, 167 | 204, 206, 202 |
+| A payment's p99, in ms | 158.5, 157.6, 156.9 | 161.7, 160.9, 163.2 |
+| The cost of a million | $0.086 | $0.148 |
+| At 120,000 tx/s: µs for each transaction | 158, 147, 156 | 170, 178, 168 |
+| A payment's p99, in ms | 190.8, 172.9, 180.1 | 194.3, 201.7, 187.5 |
+| The cost of a million | $0.045 | $0.073 |
+
+By the medians, the processor time is 22% more at the lower rate and 9% at the higher. We suspect [the tighter compression of segments](fewer-bytes-before-a-takeover.md), and did not measure it apart.

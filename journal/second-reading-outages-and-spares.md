@@ -1,0 +1,18 @@
+# A second reading of the tests that changed with the fixes of outages
+
+Kind: check. Area: testing. Status: done.
+
+A model that wrote none of them read the changes from 72f09c61 to fd569587. It ran nothing.
+
+| Test | As strict as before? |
+|---|---|
+| `slow_reruns_end_in_time`, `read_a_log`, and four tests of a lost decision | Yes |
+| The tests in `purge/trees.rs` | Stricter on content. But they call the walk themselves, and would pass if a purge left it out |
+| `verify` passes over moments beyond the retention | Narrower, with reason. It takes the time from the bucket's newest object, so in a bucket that was copied later it checks no history |
+| `verify` and an unsealed term's last decision | **No.** It no longer says that one of its two copies is lost |
+| Storms take no node whose clock has jumped for healthy | A little looser: even a jump of 50 ms exempts it for the whole run |
+| `a_lost_lock_makes_no_deadlock` | Half of its seeds now have no cycle, since a newer rule hid the mistake `wait-for-lost-lock`. Those accepted 40P01, and no longer do |
+| The regression scripts | Two more refusals, of verifiers |
+
+Two later changes had no second reader. `a_name_needs_no_manifest_of_a_database_that_was_dropped` loses its manifest after its read, which had passed only while that was cached.
+The mistake `receipt-is-forgotten` also drops the look for a dropped database's strays, which hid it.
