@@ -194,6 +194,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | Area | Entry | Status |
 |---|---|---|
 | committing | [An UPDATE without RETURNING puts no ids in order](bug-a-blind-update-puts-no-ids-in-order.md) | open |
+| committing | [A claim through a join conflicted, and other claims stored wrong bills](bug-a-claim-through-a-join-conflicts.md) | open |
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
 | committing | [Locks missed rows, and waits for them failed](bug-locks-missed-rows-and-waits-failed.md) | open |
 | committing | [Refusals and delays that came with other fixes](bug-new-refusals-after-fixes.md) | open |
@@ -216,14 +217,12 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [Debezium's incremental snapshot ends with its connection](bug-debeziums-snapshot-ends-with-its-connection.md) | open |
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
-| security | [The audit log lost lines if a node died, or nobody read it](bug-the-audit-log-lost-lines.md) | open |
 
 ## Fixed bugs
 
 | Area | Entry | Status |
 |---|---|---|
 | committing | [A claim still missed free rows at COMMIT](bug-a-claim-can-still-miss-free-rows.md) | fixed |
-| committing | [A claim through a join conflicted, and other claims stored wrong bills](bug-a-claim-through-a-join-conflicts.md) | fixed |
 | committing | [A voter that had lost the bucket stalled bystanders twice](bug-a-cut-off-voter-was-waited-for-twice.md) | fixed |
 | committing | [Clients that waited for a damaged decision heard only "run it again"](bug-a-damaged-decision-is-not-named.md) | fixed |
 | committing | [A deadlock without a visible cycle](bug-a-deadlock-without-a-visible-cycle.md) | fixed |
@@ -591,6 +590,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [Any session could read and change another's temporary tables](bug-others-temporary-tables.md) | fixed |
 | security | [A parent's owner altered another role's partition, and a superuser owned nothing](bug-owners-of-partitions-and-superusers.md) | fixed |
 | security | [Row security on one table closed the past of all](bug-row-security-closed-the-past-of-other-tables.md) | fixed |
+| security | [The audit log lost lines if a node died, or nobody read it](bug-the-audit-log-lost-lines.md) | fixed |
 | security | [The feed sent rows that row security had always hidden](bug-the-feed-sent-rows-that-were-never-visible.md) | fixed |
 | security | [The platform's prepared statements were counted nowhere](bug-the-platforms-prepared-statements-were-unbounded.md) | fixed |
 | security | [The session judged some definitions, and logged only those](bug-the-session-judged-some-definitions.md) | fixed |

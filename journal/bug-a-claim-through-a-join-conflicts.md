@@ -1,6 +1,6 @@
 # A claim through a join conflicted, and other claims stored wrong bills
 
-Kind: bug. Area: committing. Status: fixed.
+Kind: bug. Area: committing. Status: open.
 
 Independent tests of the fixes for replays, run by models, found these.
 

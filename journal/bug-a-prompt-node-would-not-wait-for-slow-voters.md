@@ -52,3 +52,4 @@ These were found too late to try a fix. The first two tests replay one seed each
   Test: `known_bug_a_stall_after_an_overload_is_longer_if_a_node_then_fails`.
 
 [The judge](one-judge.md) has since cured the first two, and shortened the third. [That is now cured](over-in-three-seconds.md#the-stall-after-an-overload) for a silent node, but not for a sequencer that lags.
+The three tests are now `no_stall_among_slow_sequencers`, `no_stall_outlasts_an_outage` and `a_stall_after_an_overload_is_no_longer_than_any_other`. What is left has none.

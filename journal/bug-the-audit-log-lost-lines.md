@@ -1,6 +1,6 @@
 # The audit log lost lines if a node died, or nobody read it
 
-Kind: bug. Area: security. Status: open.
+Kind: bug. Area: security. Status: fixed.
 
 **How it showed.** A role was created through a node whose standard error was full. The node was killed, and nothing anywhere recorded the change.
 

@@ -18,7 +18,7 @@ The test is `known_bug_a_stall_follows_a_pause_of_the_sequencer_on_a_busy_host`.
 
 **An answer took 5.3 s, of 5, after a cut from the bucket.** It was sent a second before the cut. An owner gives up 4.25 s after the bucket's last answer (`Health::within_deadline`), so any wait of over 0.75 s before that is too much.
 Under the load of `chaos`, 60 seeds gave 4.8 s at most. With nodes that stood still for up to 100 ms, five gave 5.1 to 6.1 s.
-`known_bug_a_stall_before_a_cut_from_the_bucket_adds_to_the_wait_for_an_answer` holds the owner up for one second instead.
+`a_stall_before_a_cut_from_the_bucket_does_not_make_an_answer_late` holds the owner up for one second instead. It passes since [the judge](one-judge.md) replaces that owner sooner, which it does not in a cluster of one or two.
 
 **A restart of four nodes took 48 s, of 30,** at a load of 250 on 32 cores. The databases were taken over in 3 s, and then clients that wait 3 s kept hanging up. With such clients, and nodes that stand still for up to 2 s,
 28 seeds of 30 took 31 to 71 s. With no restart, 3 took over 30 s too. The test is `known_bug_a_stall_follows_a_restart_on_an_overloaded_host`.
