@@ -630,6 +630,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [`query` read another table than the statement meant in its database](bug-query-reads-another-table.md) | fixed |
 | operations | [A new cluster key ended backups to the old target](bug-small-faults-of-the-tools-and-connectors.md) | fixed |
 | operations | [pg_stat_statements dropped most calls](bug-statement-counts-were-short.md) | fixed |
+| operations | [The quickstart failed if it was followed in order](bug-the-quickstart-failed-in-order.md) | fixed |
 | operations | [`export` left out acknowledged commits or never ended, and `verify` refused a copy](bug-tools-mistake-a-running-cluster.md) | fixed |
 | operations | [Two copies of `migrate` ran a `CONCURRENTLY` file twice](bug-two-migrates-built-an-index-twice.md) | fixed |
 | operations | [After an upgrade, verify called a sound segment damaged](bug-verify-called-a-segment-damaged-after-an-upgrade.md) | fixed |
