@@ -208,6 +208,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [A COPY of scattered keys outgrows its node](bug-a-spilling-copy-kept-unchanged-pages.md) | open |
 | storage | [A tiny node outgrows its memory](bug-a-tiny-node-outgrows-its-memory.md) | open |
 | storage | [Cases that the fixes for damage and erasure left](bug-what-damage-and-size-still-keep.md) | open |
+| history | [The fleet's feed sent the last release's drop apart from its transaction](bug-the-feed-split-an-older-releases-drop.md) | open |
 | history | [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md) | open |
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
 | sql | [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md) | open |
@@ -345,6 +346,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [A pack whose table was damaged was never deleted](bug-a-damaged-pack-was-never-deleted.md) | fixed |
 | history | [A drop left a renamed table's rows at the subscriber](bug-a-drop-left-a-renamed-tables-rows.md) | fixed |
 | history | [The feed gave half a payment once a damaged database was dropped](bug-a-dropped-damaged-database-halved-the-feeds-payments.md) | fixed |
+| history | [A dropped publication limited the size of a DELETE](bug-a-dropped-publication-limited-a-delete.md) | fixed |
 | history | [A dropped template's pages stayed after its copy had let go](bug-a-dropped-templates-pages-stay.md) | fixed |
 | history | [A drop that could never commit gave up a damaged database, and its objects went at once](bug-a-failed-drop-gives-up-a-damaged-database.md) | fixed |
 | history | [What a killed backup had staged could never be erased](bug-a-killed-backup-kept-erased-rows.md) | fixed |
@@ -353,6 +355,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [A longer retention brought back moments that had been refused](bug-a-longer-retention-brought-back-erased-rows.md) | fixed |
 | history | [Dropping a damaged template destroyed its sound copies](bug-a-lost-manifest-unpins-its-pages.md) | fixed |
 | history | [A lost slot served a consumer that was ahead of it](bug-a-lost-slot-served-again.md) | fixed |
+| history | [A poll in a WITH query that was read twice was refused](bug-a-poll-in-a-with-was-refused.md) | fixed |
 | history | [A poll was stopped by rows that it did not want](bug-a-poll-was-stopped-by-rows-that-it-did-not-want.md) | fixed |
 | history | [A polled slot passed changes that nobody got](bug-a-polled-slot-passed-changes-that-nobody-got.md) | fixed |
 | history | [A quiet merchant's slot was lost under a consumer that had every change](bug-a-quiet-merchants-slot-was-lost.md) | fixed |
@@ -549,6 +552,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A read outlasted its timeout while the bucket was silent](bug-timeout-waited-for-the-bucket.md) | fixed |
 | sessions | [UNLISTEN lost a session's own notifications](bug-unlisten-lost-a-sessions-own-notifications.md) | fixed |
 | sessions | [One merchant's unread feeds filled a node's memory](bug-unread-feeds-filled-a-nodes-memory.md) | fixed |
+| security | [A copy took a round trip for each role that its template names](bug-a-copy-took-a-round-trip-for-each-role.md) | fixed |
 | security | [A tenant that had given its memory back could still lose its sessions](bug-a-debtor-paid-twice.md) | fixed |
 | security | [A definer function used its caller's schema](bug-a-definer-used-its-callers-schema.md) | fixed |
 | security | [A definer function's cursor is read as its owner](bug-a-definers-cursor-is-read-as-its-owner.md) | fixed |

@@ -55,7 +55,7 @@ impl Attached {
 #[derive(Clone)]
 pub struct Rows {
     pub stamp: Stamp,
-    /// The same in each shard of a transaction across several, and otherwise zero.
+    /// The same in each shard of a transaction across several, and otherwise zero. Without rows it is [unknown](Self::UNNUMBERED).
     pub transaction: u64,
     /// That of the [image](crate::Image::identity).
     pub identity: u64,
@@ -68,6 +68,10 @@ pub struct Rows {
 }
 
 impl Rows {
+    /// Stands for the transaction of a change that was logged without rows. It comes last among those of its stamp, which
+    /// keep the positions that the last release gave them.
+    pub const UNNUMBERED: u64 = u64::MAX;
+
     /// `keep` is given a part of `logged`.
     pub(crate) fn of(stamp: Stamp, logged: &[u8], keep: impl FnOnce(&[u8]) -> Bytes) -> Option<Self> {
         let (mut rows, delta) = logged.split_at(length(logged));
@@ -76,8 +80,7 @@ impl Rows {
             Some(Rest::Inline(rest)) => Ok(Outline::of(&rest)),
             Some(Rest::Stored(..)) => Err(Bytes::copy_from_slice(delta).into()),
         };
-        // It comes last among those of its stamp, which keep the positions that the last release gave them.
-        let (transaction, is_captured) = (u64::MAX, !rows.is_empty());
+        let (transaction, is_captured) = (Self::UNNUMBERED, !rows.is_empty());
         let bare = Self {
             stamp,
             transaction,

@@ -35,3 +35,34 @@ fn drop_role_looks_into_a_restored_database() {
         assert_eq!(ask(cluster, "DROP ROLE staff").await, "");
     });
 }
+
+#[test]
+fn a_grant_and_a_copy_take_no_round_trip_for_each_role() {
+    on_one_node(60 * SECOND, async |cluster| {
+        let roles = Vec::from_iter((0..60).map(|n| format!("clerk{n}")));
+        let create = String::from_iter(roles.iter().map(|role| format!("CREATE ROLE {role};")));
+        assert_eq!(ask(cluster, &create).await, "");
+        // The copy's name has one of its mentions already.
+        for step in [
+            "GRANT SELECT ON shop.balance TO clerk7",
+            "CREATE DATABASE copied TEMPLATE shop",
+            "DROP DATABASE copied",
+        ] {
+            assert_eq!(ask(cluster, step).await, "");
+        }
+        let mut times = Vec::new();
+        for step in [
+            &format!("GRANT SELECT ON shop.balance TO {}", roles.join(", ")),
+            "CREATE DATABASE copied TEMPLATE shop",
+        ] {
+            let began = cluster.world.now();
+            assert_eq!(ask(cluster, step).await, "");
+            times.push(cluster.world.now() - began);
+        }
+        assert!(times.iter().all(|&time| time < 2 * SECOND), "{times:?}");
+        assert_eq!(ask(cluster, "DROP DATABASE shop").await, "");
+        for role in roles {
+            assert!(ask(cluster, &format!("DROP ROLE {role}")).await.contains("2BP01"), "{role}");
+        }
+    });
+}

@@ -158,8 +158,10 @@ impl Encoder {
         let (mut last, mut rank) = (None, 0);
         let place = |commit: Commit| {
             rank = match last.replace((commit.stamp, commit.transaction)) {
+                // Only its stamp ties a drop by the last release to the rest of its transaction.
                 Some((stamp, transaction @ 1..))
-                    if (stamp, transaction) == (commit.stamp, commit.transaction) =>
+                    if stamp == commit.stamp
+                        && [transaction, pages::Rows::UNNUMBERED].contains(&commit.transaction) =>
                 {
                     rank
                 }

@@ -15,7 +15,7 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Commit {
     pub stamp: u64,
-    /// The same in each database of a transaction across several, and otherwise zero.
+    /// The same in each database of a transaction across several, and otherwise zero. It may be [unknown](pages::Rows::UNNUMBERED).
     pub transaction: u64,
     pub database: Arc<str>,
     /// Which of the databases that have had this name.

@@ -12,8 +12,8 @@ use super::{Commit, pgoutput::Encoder};
 
 const EPOCH: u64 = 1_800_000_000_000_000;
 
-/// A table gets a row at each of the moments 10, 20 and 30, and each is read `lag` later. Which of them are sent?
-fn sent(while_attached: Range<u64>, lag: u64) -> Vec<u64> {
+/// For the table `dues` of every database.
+fn encoder() -> Encoder {
     let options = [("proto_version", "1"), ("publication_names", "feed")].map(|(a, b)| (a.into(), b.into()));
     let mut encoder = Encoder::new(&"postgres".into(), &options).unwrap();
     let (name, databases, names) = ("feed".into(), vec!["*".into()], vec!["dues".into()]);
@@ -26,8 +26,16 @@ fn sent(while_attached: Range<u64>, lag: u64) -> Vec<u64> {
             ..Publication::default()
         }])
         .unwrap();
-    let record =
-        |kind, body: &[u8]| [&(body.len() as u32 + 5).to_be_bytes()[..], &[kind, 0, 0, 0, 1], body].concat();
+    encoder
+}
+
+fn record(kind: u8, body: &[u8]) -> Vec<u8> {
+    [&(body.len() as u32 + 5).to_be_bytes()[..], &[kind, 0, 0, 0, 1], body].concat()
+}
+
+/// A table gets a row at each of the moments 10, 20 and 30, and each is read `lag` later. Which of them are sent?
+fn sent(while_attached: Range<u64>, lag: u64) -> Vec<u64> {
+    let mut encoder = encoder();
     let description =
         postcard::to_stdvec(&Described { name: "part".into(), ..Described::default() }).unwrap();
     let is_sent = |moment: &u64| {
@@ -83,4 +91,77 @@ fn a_table_is_sent_from_when_it_is_attached_until_it_is_detached() {
 #[test]
 fn a_partition_that_comes_and_goes_between_two_lookups_is_sent() {
     assert_eq!(sent(15..25, 100), [20], "its row is missed");
+}
+
+fn dues() -> Vec<u8> {
+    record(b'R', &postcard::to_stdvec(&Described { name: "dues".into(), ..Described::default() }).unwrap())
+}
+
+/// The position and kind of each message for commits of one stamp, each in its own database. A commit is a transaction's
+/// number and how many rows it inserted, or else a drop.
+fn messages(commits: &[Option<(u64, usize)>], from: Lsn) -> Vec<(Lsn, char)> {
+    let commits = commits.iter().enumerate().map(|(at, commit)| {
+        let (transaction, rows) = match *commit {
+            Some((number, rows)) => (number, [dues(), record(b'I', b"N\0\0").repeat(rows)].concat().into()),
+            None => (u64::MAX, Event::supply(None, pages::Outline::Drops).unwrap()),
+        };
+        Commit {
+            stamp: EPOCH,
+            transaction,
+            database: format!("m{at}").into(),
+            identity: DatabaseId::NONE,
+            rows,
+        }
+    });
+    let (mut encoder, mut messages) = (encoder(), Vec::new());
+    encoder.load(commits.collect(), from, EPOCH);
+    while encoder.next_commit().is_some() {
+        if encoder.lacks().is_some() {
+            let tables = Type::Bytea.to_text(&values::Value::Bytes(dues()), &Default::default());
+            let columns = [Column::new("tables", Type::Bytea.oid(), -1)];
+            encoder
+                .supply(Ok(Answer::one_row(Command::Select, columns.into(), &[Some(tables.into())])))
+                .unwrap();
+        }
+        let mut sink = |at, _, parts: [&[u8]; 2]| messages.push((at, char::from(parts[0][0])));
+        encoder.spell(&mut { usize::MAX }, true, &mut sink).unwrap();
+    }
+    messages.retain(|(_, kind)| *kind != 'R');
+    messages
+}
+
+fn kinds(commits: &[Option<(u64, usize)>]) -> String {
+    messages(commits, Lsn(0)).into_iter().map(|(_, kind)| kind).collect()
+}
+
+#[test]
+fn a_drop_is_sent_with_the_rest_of_its_transaction() {
+    let (alone, across) = (Some((0, 1)), Some((7, 1)));
+    assert_eq!(kinds(&[None, across]), "BITC");
+    assert_eq!(kinds(&[across, None, alone, None, across]), "BICBIITTC");
+    assert_eq!(kinds(&[None, alone]), "BICBTC");
+    // A consumer may have been given that position by the last release.
+    assert_eq!(messages(&[alone, across, None], Lsn(0)).last(), messages(&[alone, across], Lsn(0)).last());
+}
+
+#[test]
+#[should_panic(expected = "the drop may be the first transaction's")]
+fn known_bug_a_drop_goes_with_the_last_transaction_of_its_stamp() {
+    assert_eq!(
+        kinds(&[Some((7, 1)), None, Some((9, 1))]),
+        "BIITC",
+        "the drop may be the first transaction's"
+    );
+}
+
+/// `pg_recvlogical` confirms the highest position that it has written, even within a transaction.
+#[test]
+fn a_consumer_that_stops_at_any_message_loses_nothing_though_rows_share_positions() {
+    let commits = [Some((0, 3)), Some((0, 200)), Some((7, 100)), Some((7, 100)), None];
+    let all = messages(&commits, Lsn(0));
+    assert!(!all.is_sorted_by_key(|(at, _)| *at), "the transactions must overlap");
+    for had in (1..=all.len()).map(|count| &all[..count]) {
+        let whole = had.iter().rposition(|(_, kind)| *kind == 'C').map_or(0, |at| at + 1);
+        assert_eq!(messages(&commits, had.iter().max().unwrap().0), all[whole..]);
+    }
 }

@@ -15,6 +15,8 @@ use crate::{Backend, Cancel, Reads, Routed, Terms, Transaction};
 /// A survey asks so many databases at once, and stores how far it has come after each step.
 const AT_ONCE: usize = 128;
 const STEP: usize = 1024;
+/// So many mentions of one database are committed together.
+const ROLES_AT_ONCE: usize = 256;
 
 /// An earlier release may have made the other tables.
 const TABLE: &str = "CREATE TABLE IF NOT EXISTS mentions (role text REFERENCES roles ON DELETE CASCADE, database text, \
@@ -34,13 +36,22 @@ pub fn adding(role: &str, database: &str) -> [Routed; 2] {
     [store::statement(Effect::Write, TABLE, &[]), store::statement(Effect::Write, add, &[role, database])]
 }
 
-/// Commits one, unless it is there. Only then does it take the lock that a REVOKE needs.
-pub async fn add(backend: &mut impl Backend, role: &str, database: &str) -> Result<()> {
-    let find = "SELECT 1 FROM mentions WHERE role = $1 AND database = $2";
-    let mut find = store::statement(Effect::Read, find, &[role, database]);
-    find.terms.reads = Reads::Leased;
-    if store::ask(backend, vec![find]).await?.iter().all(|found| found.count == 0) {
-        store::ask(backend, adding(role, database).into()).await?;
+/// Commits those that are not there, together. Only then does it take the lock that a REVOKE needs.
+pub async fn add(backend: &mut impl Backend, roles: &[Arc<str>], database: &str) -> Result<()> {
+    let find = |role: &Arc<str>| {
+        let find = "SELECT role FROM mentions WHERE role = $1 AND database = $2";
+        let mut find = store::statement(Effect::Read, find, &[role, database]);
+        find.terms.reads = Reads::Leased;
+        find
+    };
+    for roles in roles.chunks(ROLES_AT_ONCE) {
+        let found = store::ask(backend, roles.iter().map(find).collect()).await?;
+        let found = BTreeSet::from_iter(found.iter().flat_map(store::rows).map(|[role]| role));
+        let missing = roles.iter().filter(|role| !found.contains(&role[..]));
+        let writes = Vec::from_iter(missing.flat_map(|role| adding(role, database)));
+        if !writes.is_empty() {
+            store::ask(backend, writes).await?;
+        }
     }
     Ok(())
 }

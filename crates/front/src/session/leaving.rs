@@ -49,16 +49,13 @@ impl<B: Backend> Session<'_, B> {
             !is_truncation && !query.names.makes_temporary && self.access.current().may_be_kept_by(database);
         let own = statement.role.as_ref().filter(|_| may_own);
         let named = statement.settings.iter().flat_map(|it| &it.named_roles);
-        for role in named.filter_map(|(_, actor)| actor.as_ref()?.role.as_ref()).chain(own) {
-            if self.block.changes_roles {
-                mentions::adding(&role.name, database)
-                    .into_iter()
-                    .try_for_each(|it| self.defer(it, Reply::Silent))?;
-            } else {
-                mentions::add(&mut self.backend, &role.name, database).await?;
-            }
+        let roles = named.filter_map(|(_, actor)| actor.as_ref()?.role.as_ref()).chain(own);
+        let roles = Vec::from_iter(roles.map(|role| Arc::<str>::from(role.name.as_str())));
+        if self.block.changes_roles {
+            let mut writes = roles.iter().flat_map(|role| mentions::adding(role, database));
+            return writes.try_for_each(|it| self.defer(it, Reply::Silent));
         }
-        Ok(())
+        mentions::add(&mut self.backend, &roles, database).await
     }
 
     /// Goes before a copy.
@@ -68,10 +65,7 @@ impl<B: Backend> Session<'_, B> {
             let ask = pin!(mentions::named_in(&mut self.backend, template, as_of, &self.cancel));
             self.watch.limit(limit, &self.cancel, ask).await?
         };
-        for role in roles {
-            mentions::add(&mut self.backend, &role, copy).await?;
-        }
-        Ok(())
+        mentions::add(&mut self.backend, &roles, copy).await
     }
 
     /// Goes before DROP ROLE, and fails its transaction if a database still names the role.

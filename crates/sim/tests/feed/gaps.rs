@@ -151,3 +151,24 @@ fn a_copy_without_hidden_rows_stops_no_reader() {
         }
     });
 }
+
+#[test]
+fn a_dropped_publication_does_not_limit_the_size_of_a_write() {
+    for (write, expected) in [
+        ("DELETE FROM dues", "42704"),
+        ("DELETE FROM dues WHERE n > 1", "42704"),
+        ("UPDATE dues SET n = -n", "42704"),
+        ("DELETE FROM dues WHERE n < 0", "0"),
+    ] {
+        on_one_node(100 * SECOND, async |cluster| {
+            let own = async |sql: &str| ask_as(cluster, "postgres", "shop", sql).await;
+            let fill = "CREATE TABLE dues AS SELECT generate_series(1, 100000) AS n";
+            // Within one transaction, only the table's mark can stop the slot.
+            let gap = format!("SET bucketbound.statement_memory = '4MB'; {DROP}; {write}; {PUBLISH}");
+            for sql in [fill, PUBLISH, CREATE, &gap] {
+                assert_eq!(own(sql).await, if sql == CREATE { "slot" } else { "" }, "{sql}");
+            }
+            assert_eq!(own(INSERTS).await, expected, "{write}");
+        });
+    }
+}

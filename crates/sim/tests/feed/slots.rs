@@ -456,16 +456,37 @@ fn a_dump_has_no_publication_of_the_fleet() {
 }
 
 #[test]
-#[should_panic(expected = "0A000")]
-fn known_bug_a_poll_in_a_with_that_is_used_twice_is_refused() {
+fn a_poll_in_a_with_is_made_once_however_often_it_is_read() {
+    const POLL: &str = "pg_logical_slot_get_binary_changes('slot', NULL, NULL, 'proto_version', '1', 'publication_names', 'feed')";
     on_one_node(100 * SECOND, async |cluster| {
-        let own = async |sql| ask_as(cluster, "postgres", "shop", sql).await;
-        for sql in ["CREATE PUBLICATION feed FOR ALL TABLES", CREATE, "INSERT INTO balance VALUES (1)"] {
-            assert_eq!(own(sql).await, if sql == CREATE { "slot" } else { "" });
+        let own = async |sql: &str| ask_as(cluster, "postgres", "shop", sql).await;
+        assert_eq!([ask(cluster, PUBLISH).await, own(CREATE).await], ["", "slot"]);
+        for poll in [POLL, &POLL.replace("NULL, NULL", "pg_current_wal_lsn(), (SELECT 100)")] {
+            for mode in ["", "MATERIALIZED", "NOT MATERIALIZED"] {
+                for (reader, expected) in [
+                    ("SELECT count(*) FROM x WHERE lsn IN (SELECT lsn FROM x)", "1"),
+                    ("SELECT count(*) FROM x a JOIN x b USING (xid) GROUP BY xid", "1"),
+                    ("SELECT count(*) FROM x UNION ALL SELECT count(*) FROM x", "1 1"),
+                    ("SELECT count(*) FROM (TABLE x INTERSECT ALL TABLE x) common", "1"),
+                    ("SELECT (SELECT count(*) FROM x WHERE xid > n) FROM generate_series(1, 2) n", "1 1"),
+                    (", y AS (TABLE x) SELECT count(*) FROM x, y a, y b", "1"),
+                ] {
+                    let sql = format!(
+                        "WITH x AS {mode} (SELECT * FROM {poll} WHERE get_byte(data, 0) = ascii('I')) {reader}"
+                    );
+                    let answers = [ask(cluster, PAY).await, own(&sql).await, own(INSERTS).await];
+                    assert_eq!(answers, ["", expected, "0"], "{sql}");
+                }
+            }
         }
-        let poll = "WITH x AS (SELECT * FROM pg_logical_slot_get_binary_changes('slot', NULL, NULL, \
-            'proto_version', '1', 'publication_names', 'feed')) \
-            SELECT count(*) FROM x WHERE get_byte(data, 0) = ascii('I') AND lsn IN (SELECT lsn FROM x)";
-        assert_eq!(own(poll).await, "1");
+        // These are several calls.
+        let for_each = POLL.replace("NULL, NULL", "NULL, n");
+        for sql in [
+            format!("SELECT count(*) FROM generate_series(1, 2) n, {for_each}"),
+            format!("SELECT (SELECT count(*) FROM {for_each}) FROM generate_series(1, 2) n"),
+        ] {
+            let answers = [ask(cluster, PAY).await, own(&sql).await, own(INSERTS).await];
+            assert_eq!(answers, ["", "0A000", "1"], "{sql}");
+        }
     });
 }

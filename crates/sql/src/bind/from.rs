@@ -685,7 +685,11 @@ impl Binder<'_> {
             }
             return Ok(source);
         }
-        let mut source = self.function_rows(&name.name, arguments, with_ordinality, alias, is_lateral)?;
+        let is_correlated = is_lateral
+            || self.references() > references
+            || self.common_tables.iter().any(|member| member.is_correlated);
+        let mut source =
+            self.function_rows(&name.name, arguments, with_ordinality, alias, is_lateral, is_correlated)?;
         joining.keeps_order |= is_volatile && is_lateral;
         joining.is_lateral |= is_lateral;
         if is_volatile && !is_lateral {
@@ -750,6 +754,7 @@ impl Binder<'_> {
         with_ordinality: bool,
         alias: Option<&TableAlias>,
         is_lateral: bool,
+        is_correlated: bool,
     ) -> Result<Source> {
         if let ("json_each" | "json_each_text" | "jsonb_each" | "jsonb_each_text" | "each", [object]) =
             (name, &arguments[..])
@@ -771,7 +776,7 @@ impl Binder<'_> {
         } else if !super::function::is_set_function(name)
             || !values::is_builtin(name) && values::Extension::of_function(name).is_none()
         {
-            return self.single_function(name, arguments, alias, with_ordinality, is_lateral);
+            return self.single_function(name, arguments, alias, with_ordinality, is_lateral, is_correlated);
         }
         let from_zero = name == "generate_subscripts"
             && arguments
@@ -820,27 +825,32 @@ impl Binder<'_> {
         alias: Option<&TableAlias>,
         with_ordinality: bool,
         is_lateral: bool,
+        is_correlated: bool,
     ) -> Result<Source> {
-        let (handles, mut fields) = match system::builtin(name).and_then(|builtin| builtin.columns) {
-            Some(columns) => (self.builtin(name, arguments)?.sql, fields(&system::columns(columns))),
-            None => {
-                let is_installed = values::Extension::of_function(name)
-                    .is_some_and(|it| self.catalog.extension(it.name).is_some());
-                let value = if let Some(row) = self.overlaid(name, &arguments)? {
-                    row
-                } else if is_installed {
-                    self.function(name, arguments)?
-                } else {
-                    self.named_call(name, arguments)?
-                };
-                if value.volatility.is_volatile() {
-                    return refuse(format_args!("{name}() in FROM"));
+        let (handles, mut fields) =
+            match system::builtin(name).and_then(|it| Some((it.columns?, it.consumes))) {
+                Some((columns, consumes)) => {
+                    let call = self.builtin(name, arguments)?.sql;
+                    (self.once(call, consumes && !is_correlated), fields(&system::columns(columns)))
                 }
-                let column = alias.map_or(name.into(), |alias| syntax::name(&alias.name));
-                let query = Query::new(vec![Field::new(column, value)], String::new());
-                (collected(&query), query.outputs)
-            }
-        };
+                None => {
+                    let is_installed = values::Extension::of_function(name)
+                        .is_some_and(|it| self.catalog.extension(it.name).is_some());
+                    let value = if let Some(row) = self.overlaid(name, &arguments)? {
+                        row
+                    } else if is_installed {
+                        self.function(name, arguments)?
+                    } else {
+                        self.named_call(name, arguments)?
+                    };
+                    if value.volatility.is_volatile() {
+                        return refuse(format_args!("{name}() in FROM"));
+                    }
+                    let column = alias.map_or(name.into(), |alias| syntax::name(&alias.name));
+                    let query = Query::new(vec![Field::new(column, value)], String::new());
+                    (collected(&query), query.outputs)
+                }
+            };
         fields.extend(ordinality(with_ordinality));
         Ok(self.shelved(&handles, fields, is_lateral))
     }

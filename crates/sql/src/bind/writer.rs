@@ -154,7 +154,7 @@ impl Binder<'_> {
             checks,
             early_checks,
             reads_itself: self.reads.contains(&table.id),
-            is_watched: is_watched || published.is_some(),
+            is_watched: is_watched || published.as_ref().is_some_and(|it| !it.is_only_traced),
             published,
             triggered: is_watched.then(|| self.triggered(table)).transpose()?,
             uniques: uniques.map(|index| self.unique(table, index)).collect::<Result<_>>()?,

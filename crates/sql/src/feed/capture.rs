@@ -161,7 +161,7 @@ pub struct Published {
     /// What its own database publishes, and could not for want of a replica identity.
     refused: Operations,
     /// It is only in [traces](catalog::publication::Publication::trace), so its rows are left out.
-    is_only_traced: bool,
+    pub is_only_traced: bool,
 }
 
 impl Published {
@@ -237,7 +237,7 @@ impl Published {
 
     /// Those of the columns that it captures.
     pub fn positions(&self) -> impl Iterator<Item = usize> {
-        self.columns.iter().map(|(at, ..)| *at)
+        self.columns.iter().filter(|_| !self.is_only_traced).map(|(at, ..)| *at)
     }
 
     pub fn note_row(
@@ -287,12 +287,18 @@ impl Published {
         write: impl FnOnce(&mut Vec<u8>),
     ) -> Result<()> {
         let captured = captured.get_or_insert_default();
+        self.mark(captured)?;
+        if self.is_only_traced { Ok(()) } else { captured.add(Record::kind(operation), self.id, write) }
+    }
+
+    /// Says that the table has changed, which is all that a trace needs.
+    pub fn mark(&self, captured: &mut Captured) -> Result<()> {
         if !captured.described.iter().rev().any(|last| *last == (self.id, self.digest)) {
             captured.described.retain(|(table, _)| *table != self.id);
             captured.described.push((self.id, self.digest));
             self.describe(captured, Lineage::is_recorded())?;
         }
-        if self.is_only_traced { Ok(()) } else { captured.add(Record::kind(operation), self.id, write) }
+        Ok(())
     }
 
     fn describe(&self, captured: &mut Captured, with_lineage: bool) -> Result<()> {

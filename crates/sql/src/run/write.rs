@@ -108,6 +108,9 @@ impl Changer<'_> {
                 if count > 0 {
                     connection.file.note_deletion();
                     connection.context().locks.note_changes_at_once(&write.table);
+                    if let Some(traced) = &write.table.published {
+                        traced.mark(connection.context().owed.rows.get_or_insert_default())?;
+                    }
                 }
             }
             Step::Write(write)

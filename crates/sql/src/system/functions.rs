@@ -44,6 +44,8 @@ pub struct Builtin {
     pub has_effects: bool,
     /// For one that stands in FROM and gives the handles of its rows: their columns, each as `name:type`.
     pub columns: Option<&'static str>,
+    /// Whether it uses those rows up, so that a second call would not give them again.
+    pub consumes: bool,
     /// Whether it needs the database's rights, even for a role that has every privilege.
     pub shows_rights: bool,
     strict: bool,
@@ -75,6 +77,10 @@ impl Builtin {
 
     pub(super) const fn has_effects(self) -> Self {
         Self { has_effects: true, ..self }
+    }
+
+    pub(super) const fn consumes(self) -> Self {
+        Self { consumes: true, ..self }
     }
 
     pub(super) const fn shows_rights(self) -> Self {
@@ -140,6 +146,7 @@ pub(super) const fn define(name: &'static str, args: &'static [Type], result: Ty
         draws: false,
         has_effects: false,
         columns: None,
+        consumes: false,
         shows_rights: false,
         strict: true,
         body,

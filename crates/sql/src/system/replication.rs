@@ -129,6 +129,7 @@ pub const BUILTINS: &[Builtin] = &[
         context.shelf.polls.push(poll.clone());
         rows(context, CHANGES, poll)
     })
+    .consumes()
     .optional(READING.len() - 3)
     .takes_nulls()
     .with_columns(CHANGES),
