@@ -388,6 +388,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [A sequence's past changed when its database changed owner](bug-past-of-a-sequence-changes.md) | fixed |
 | history | [A large transaction's rows had positions before the last one's end](bug-positions-of-two-transactions-overlapped.md) | fixed |
 | history | [The clock stopped while the bucket refused every LIST](bug-the-clock-stops-while-listings-fail.md) | fixed |
+| history | [The feed skipped changes once it had forgotten a dropped publication](bug-the-feed-forgot-a-dropped-publication.md) | fixed |
 | history | [The feed missed partitions, and a renamed backlog, from before an upgrade was finished](bug-the-feed-misses-partitions-during-an-upgrade.md) | fixed |
 | history | [The feed waited without a bound](bug-the-feed-waited-without-a-bound.md) | fixed |
 | history | [The fleet's feed was silent about a copy, a drop and a narrowed publication](bug-the-fleets-feed-is-silent-about-three-things.md) | fixed |
@@ -602,6 +603,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [Two roles could take every seat, the platform's too](bug-two-roles-took-every-seat.md) | fixed |
 | operations | [A backlog was too large to follow](bug-a-backlog-was-too-large-to-follow.md) | fixed |
 | operations | [A backup gave up while nodes restarted](bug-a-backup-gave-up-while-nodes-restarted.md) | fixed |
+| operations | [A backup across `upgrade --finish` kept the older format](bug-a-backup-kept-the-older-format.md) | fixed |
 | operations | [A repeated backup passed, though its target had lost objects](bug-a-backup-trusted-its-target.md) | fixed |
 | operations | [A canary revoked a role's grants on every database](bug-a-canary-revoked-a-role-everywhere.md) | fixed |
 | operations | [A command could crash as it ended](bug-a-command-crashed-as-it-ended.md) | fixed |
@@ -610,6 +612,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [A grant on a column stopped an import's cutover](bug-a-grant-on-a-column-stopped-an-import.md) | fixed |
 | operations | [A hung cache disk kept a node from starting](bug-a-hung-disk-kept-a-node-from-starting.md) | fixed |
 | operations | [`migrate` could build a large index and leave no line in the ledger](bug-a-large-migration-left-no-line.md) | fixed |
+| operations | [A lost `cluster/format` finished an upgrade](bug-a-lost-format-finished-an-upgrade.md) | fixed |
 | operations | [A node claimed a backup, and then refused it](bug-a-node-claimed-a-backup-and-then-refused-it.md) | fixed |
 | operations | [A remark in a Down half began an Up half](bug-a-remark-in-a-down-half-began-an-up-half.md) | fixed |
 | operations | [An exported partitioned table was empty](bug-an-exported-partitioned-table-was-empty.md) | fixed |

@@ -22,7 +22,7 @@ It costs each stream and each poll one read of the past. A missing publication c
 Two more such tests lost an outbox's events, a backfill inside the replacing transaction, and a table that was rebuilt under its name. And a new column stopped a slot for nothing. Sums cannot show any of these, so the writer has to.
 
 From format 13 on, a publication that is dropped or renamed leaves a hidden *trace* in the catalog until its name is taken again. A transaction that changes one of its tables logs that table's description, with no rows. A stream stops before such a commit, and compares nothing.
-A database keeps its last eight traces. Without one, as before a name's first publication, tables are still compared. No change there was ever published.
+A database keeps [at least its last eight traces](bug-the-feed-forgot-a-dropped-publication.md). Before a name's first publication, tables are still compared. No change there was ever published.
 
 An independent test of that fix, run by a model, lost rows of a table that only the new publication had, since a trace marks only the old one's. Tables are now compared too, unless the trace has all of them.
 

@@ -8,7 +8,8 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use bucket::Bucket;
+use bucket::{Bucket, FORMAT_KEY, envelope};
+use futures::future::join_all;
 use host::{Host, Tcp, units};
 use node::{ClusterKey, Config, Node, NodeId, SecureNetwork, Target, Tuning, until_heartbeat};
 use protocol::keys;
@@ -234,13 +235,33 @@ impl Args {
 /// If it holds a backup, that becomes the cluster.
 async fn adopt(host: &Host, location: &Location, bucket: &Bucket) -> anyhow::Result<ClusterKey> {
     location.probe(host, bucket).await?;
-    tokio::join!(refuse_a_lost_key(host, bucket), protocol::await_conversion_allowed(host, bucket)).0?;
+    let (key, lost, ()) = tokio::join!(
+        refuse_a_lost_key(host, bucket),
+        lost_format(bucket),
+        protocol::await_conversion_allowed(host, bucket)
+    );
+    key?;
+    if let Some(format) = lost {
+        tracing::warn!(format, "object {FORMAT_KEY} is missing, and is stored again");
+        bucket.raise_format(format).await.map_err(anyhow::Error::msg)?;
+    }
     let (format, key) = tokio::join!(bucket.adopt_format(), ClusterKey::adopt(bucket));
     format.map_err(anyhow::Error::msg)?;
     // Every refusal comes first, since no backup can mend a target once we have claimed it.
     let (key, target) = (key?, Target::new(host, bucket));
     tokio::join!(target.prepare_to_serve(), Identity::keep(location, bucket, &key)).0?;
     Ok(key)
+}
+
+/// If the bucket has lost the cluster's format, the newest that any node has written. To store ours would finish an upgrade.
+async fn lost_format(bucket: &Bucket) -> Option<u8> {
+    if bucket.get(FORMAT_KEY).await.is_some() {
+        return None;
+    }
+    let listed = bucket.list(keys::NODES, keys::PAST_TIME_MARKS).await;
+    let marks = listed.iter().filter(|object| keys::parse_mark(&object.key).is_some());
+    let bodies = join_all(marks.map(|mark| bucket.get(&mark.key))).await;
+    bodies.iter().flatten().filter(|it| envelope::is_intact(it)).map(|it| envelope::format_of(it)).max()
 }
 
 /// With a new key, we and the nodes that are running would refuse each other. If none is, a new one does no harm.

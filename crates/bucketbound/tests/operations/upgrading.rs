@@ -1,9 +1,12 @@
 //! Upgrades and rollbacks under load. This build stands in for the next release, whose objects it otherwise cannot read.
 
+use std::process::Stdio;
+
 use anyhow::Result;
 use bucket::{Bucket, envelope, format};
 use host::Host;
 use lab::{
+    bucket::Faults,
     chaos::{self, Rig},
     cluster::{Cache, Cluster},
     history::check,
@@ -126,5 +129,56 @@ async fn finishing_an_upgrade_gives_each_pin_its_twin() -> Result<()> {
     bucket_of(&cluster)?.delete(vec![pins[1].clone()]).await;
     printed(&cluster, &["upgrade", "--finish"]).await?;
     assert_eq!(stored_keys(&cluster, "/pins/").await?, pins);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_lost_format_is_stored_again_as_it_was() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    cluster.node(0).set_variable(IS_NEXT, true);
+    for expected in [format::newest(), format::newest() + 1] {
+        until_all_write(&cluster, expected).await?;
+        bucket_of(&cluster)?.delete(vec![format::FORMAT_KEY.into()]).await;
+        cluster.node(0).restart(Cache::Kept).await?;
+        assert_eq!(shown(&cluster).await?["format"], expected);
+        let finishes = async || Ok(command(&cluster, &["upgrade", "--finish", NEXT]).await?.status.success());
+        eventually("the killed node is sealed, and the upgrade ends", finishes).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_backup_holds_no_moment_of_a_newer_format_than_its_own() -> Result<()> {
+    const TARGET: &str = "s3://bucketbound/backup";
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    cluster.node(0).set_variable(IS_NEXT, true);
+    cluster.node(0).restart(Cache::Kept).await?;
+    let is_ready = async || Ok(printed(&cluster, &["upgrade", NEXT]).await?.contains("Every node can read"));
+    eventually("the killed node's log is sealed", is_ready).await?;
+
+    // A backup stores its target's key just after its format.
+    let (control, key) = (cluster.control()?, "backup/cluster/key");
+    control.set_faults_on("slow", key, Faults { error: 1.0, ..Faults::default() }).await?;
+    let start = |client, args: &[&str]| {
+        let mut command = tokio::process::Command::new(BINARY);
+        command.args(args).arg(NEXT).envs(cluster.variables(client));
+        command.stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true).spawn()
+    };
+    let of_target = async || {
+        let shown = start("operator", &["upgrade", "--json", "--bucket", TARGET])?.wait_with_output().await?;
+        anyhow::Ok(serde_json::from_slice::<Value>(&shown.stdout).unwrap_or_default()["format"].clone())
+    };
+    let backup = start("slow", &["backup", "--bucket", &cluster.location(), "--to", TARGET])?;
+    eventually("the target has a format", async || Ok(of_target().await? == format::newest())).await?;
+    printed(&cluster, &["upgrade", "--finish", NEXT]).await?;
+    control.set_faults_on("slow", key, Faults::default()).await?;
+    let ended = backup.wait_with_output().await?;
+    assert!(!ended.status.success(), "an older build could serve the target");
+    assert!(String::from_utf8(ended.stderr)?.contains("upgrade was finished"));
+
+    printed(&cluster, &["backup", "--to", TARGET, NEXT]).await?;
+    assert_eq!(of_target().await?, format::newest() + 1);
     Ok(())
 }

@@ -326,7 +326,7 @@ impl Encoder {
                 commit,
                 "It has been dropped, and its tables are not known.",
             )),
-            Event::DroppedDamaged | Event::Republished | Event::Repartitioned => Ok(None),
+            Event::DroppedDamaged | Event::Republished | Event::Repartitioned | Event::Untraced => Ok(None),
         }
     }
 

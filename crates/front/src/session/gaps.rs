@@ -130,7 +130,7 @@ impl<B: Backend> Session<'_, B> {
 
 fn was_missing(name: &str, until: u64) -> SqlError {
     SqlError::new(SqlState::UNDEFINED_OBJECT, format!("publication \"{name}\" does not exist"))
-        .with_detail("Its tables changed after the slot's position, and before it was created.")
+        .with_detail("Its tables may have changed after the slot's position, and before it was created.")
         .with_hint(format!(
             "Ask for a publication of that time. Or pass those changes with pg_replication_slot_advance to '{}', and copy the tables afresh.",
             Lsn::after(until)

@@ -172,3 +172,41 @@ fn a_dropped_publication_does_not_limit_the_size_of_a_write() {
         });
     }
 }
+
+#[test]
+fn no_change_passes_however_many_other_publications_come_and_go() {
+    let each = |count, sql: &str| String::from_iter((0..count).map(|n| sql.replace('#', &n.to_string())));
+    let (create, drop) = ("CREATE PUBLICATION other#;", "DROP PUBLICATION other#;");
+    let outbox = "INSERT INTO dues VALUES (5); DELETE FROM dues";
+    for (before, between, expected) in [
+        (String::new(), each(8, &[create, drop].concat()) + outbox, "42704"),
+        (String::new(), each(30, &[create, drop].concat()) + outbox, "42704"),
+        (String::new(), each(30, &[create, drop, "COMMIT;"].concat()) + outbox, "42704"),
+        (each(30, create), each(30, drop) + outbox, "42704"),
+        (each(30, create), each(30, drop) + &each(30, create), "0"),
+    ] {
+        for start in [[PUBLISH, CREATE], [CREATE, PUBLISH]] {
+            on_one_node(100 * SECOND, async |cluster| {
+                let own = async |sql: &str| ask_as(cluster, "postgres", "shop", sql).await;
+                let set_up = format!(
+                    "{before} CREATE TABLE dues (n int PRIMARY KEY); CREATE PUBLICATION kept FOR TABLE balance"
+                );
+                for sql in [
+                    &set_up,
+                    start[0],
+                    start[1],
+                    WRITE,
+                    DROP,
+                    &between,
+                    PUBLISH,
+                    "INSERT INTO balance VALUES (1)",
+                ] {
+                    assert_eq!(own(sql).await, if sql == CREATE { "slot" } else { "" }, "{sql}");
+                }
+                let bystander = INSERTS.replace("'feed'", "'kept'").replace("slot_get", "slot_peek");
+                let answers = [own(&bystander).await, own(INSERTS).await, own(INSERTS).await];
+                assert_eq!(answers, ["1", "1", expected], "{between}");
+            });
+        }
+    }
+}

@@ -21,7 +21,7 @@ use crate::{
 
 /// Every transaction repeats the names of those that its tables are in.
 const MAX_PUBLICATIONS: usize = 100;
-/// Beyond this the oldest goes, and a slot has to compare its tables instead.
+/// Beyond this, the oldest goes whenever a new name is taken. So dropping many and making them again forgets none.
 const MOST_TRACES: usize = 8;
 const MAX_PATTERNS: usize = 1000;
 
@@ -106,17 +106,19 @@ impl Definer<'_> {
         }
         let (all, trace) = (&mut self.catalog.publications, Publication::name_of_trace(&publication.name));
         all.insert(found.unwrap_or(all.partition_point(|it| !it.is_trace())), publication);
-        all.retain(|it| it.name != trace);
+        let first = all.partition_point(|it| !it.is_trace());
+        if let Some(own) = all.iter().position(|it| it.name == trace) {
+            all.remove(own);
+        } else if all.len() - first > MOST_TRACES {
+            Event::note_forgotten(all.remove(first), &mut self.runner.connection.context().owed.rows)?;
+        }
         Ok(())
     }
 
     /// Traces come after all publications.
     fn leave_trace(&mut self, publication: &Publication) {
         if Lineage::is_recorded() && !publication.is_of_fleet() {
-            let all = &mut self.catalog.publications;
-            let first = all.partition_point(|it| !it.is_trace());
-            all.push(publication.trace());
-            all.drain(first..first.max(all.len().saturating_sub(MOST_TRACES)));
+            self.catalog.publications.push(publication.trace());
         }
     }
 

@@ -4,7 +4,10 @@
 //! An event is stored as the description of a table that cannot exist, which a node that does not know of it passes over.
 
 use bytes::Bytes;
-use catalog::Id;
+use catalog::{
+    Id,
+    publication::{Operations, Publication},
+};
 use pages::Outline;
 use values::Result;
 
@@ -23,14 +26,22 @@ pub enum Event {
     Republished,
     /// A table's ancestors have changed, while [lineages](super::Lineage) are not recorded.
     Repartitioned,
+    /// A [trace](Publication::trace) has been forgotten.
+    Untraced,
 }
 
 impl Event {
-    const ALL: [Self; 5] =
-        [Self::Copied, Self::Dropped, Self::DroppedDamaged, Self::Republished, Self::Repartitioned];
+    const ALL: [Self; 6] = [
+        Self::Copied,
+        Self::Dropped,
+        Self::DroppedDamaged,
+        Self::Republished,
+        Self::Repartitioned,
+        Self::Untraced,
+    ];
 
     fn name(self) -> &'static str {
-        ["copied", "dropped", "dropped damaged", "republished", "repartitioned"][self as usize]
+        ["copied", "dropped", "dropped damaged", "republished", "repartitioned", "untraced"][self as usize]
     }
 
     pub fn of(record: Record) -> Option<Self> {
@@ -39,7 +50,16 @@ impl Event {
     }
 
     pub(crate) fn note(self, captured: &mut Option<Captured>) -> Result<()> {
-        let described = Described { name: self.name().into(), ..Described::default() };
+        self.note_in(Vec::new(), captured)
+    }
+
+    /// No later change will be marked. So this counts as one, and a slot that is asked for that name stops here.
+    pub(crate) fn note_forgotten(trace: Publication, captured: &mut Option<Captured>) -> Result<()> {
+        Self::Untraced.note_in(vec![(trace.name, trace.operations)], captured)
+    }
+
+    fn note_in(self, publications: Vec<(String, Operations)>, captured: &mut Option<Captured>) -> Result<()> {
+        let described = Described { name: self.name().into(), publications, ..Described::default() };
         let description = postcard::to_stdvec(&described).expect("plain data serializes");
         captured.get_or_insert_default().add(DESCRIPTION, NO_TABLE, |body| body.extend(description))
     }

@@ -161,6 +161,9 @@ impl Backup {
         progress: &impl Fn(u64, u64),
     ) -> Result<(Record, Damaged), BackupError> {
         let (moment, retention, names) = self.source.survey().await?;
+        if self.source.has_been_upgraded().await {
+            return Err(BackupError::Upgraded);
+        }
         // A name stays in its directory for ever. Without it, the backup would mix two clusters or lose a last copy.
         let listed = BTreeSet::from_iter(names.iter().map(|(shard, _)| shard));
         let is_unknown = |shard: &&ShardId| !listed.contains(shard) && !last.absent.contains(shard);

@@ -56,6 +56,12 @@ impl Source {
         }
     }
 
+    /// Whether its format has been raised since we last read that. Our moment may then hold what the target's cannot.
+    pub(super) async fn has_been_upgraded(&self) -> bool {
+        let known = bucket::format::active();
+        known < bucket::format::newest() && self.bucket.follow_format().await.is_ok_and(|now| now > known)
+    }
+
     /// A moment that holds every commit so far, the retention, and every name that had held a database by then.
     pub(super) async fn survey(&self) -> Result<(Timestamp, Duration, Vec<Name>), BackupError> {
         let Reply::Moment(moment, retention) = self.insist(|_| Request::Moment).await? else {

@@ -62,6 +62,8 @@ pub enum BackupError {
     NoNodes,
     #[error("the moment expired before it was copied, so the retention must be longer ({0})")]
     Expired(String),
+    #[error("the source's upgrade was finished while this backup ran, so run it again")]
+    Upgraded,
     #[error("{0}")]
     Source(String),
     #[error("{0}")]
