@@ -389,6 +389,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [A large transaction's rows had positions before the last one's end](bug-positions-of-two-transactions-overlapped.md) | fixed |
 | history | [The clock stopped while the bucket refused every LIST](bug-the-clock-stops-while-listings-fail.md) | fixed |
 | history | [The feed skipped changes once it had forgotten a dropped publication](bug-the-feed-forgot-a-dropped-publication.md) | fixed |
+| history | [The feed lost a TRUNCATE before a rename](bug-the-feed-lost-a-truncate-before-a-rename.md) | fixed |
 | history | [The feed missed partitions, and a renamed backlog, from before an upgrade was finished](bug-the-feed-misses-partitions-during-an-upgrade.md) | fixed |
 | history | [The feed waited without a bound](bug-the-feed-waited-without-a-bound.md) | fixed |
 | history | [The fleet's feed was silent about a copy, a drop and a narrowed publication](bug-the-fleets-feed-is-silent-about-three-things.md) | fixed |

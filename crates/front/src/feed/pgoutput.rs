@@ -31,6 +31,8 @@ impl<F: FnMut(Lsn, u32, [&[u8]; 2])> Sink for F {}
 struct Relation {
     oid: u32,
     digest: blake3::Hash,
+    /// A hash of its schema and its name.
+    called: u64,
     operations: Operations,
     /// The message that describes it, until that has been sent.
     unsent: Option<Box<[u8]>>,
@@ -60,8 +62,9 @@ struct Open {
     /// The position of its next record. Consumers that resume in the middle of a transaction need each to have its own.
     next: Lsn,
     has_begun: bool,
-    /// The tables of one TRUNCATE must be named together, or their foreign keys would forbid it.
-    truncated: Vec<u32>,
+    /// The tables of one TRUNCATE must be named together, or their foreign keys would forbid it. Each is an oid, and
+    /// what that was [called](Relation::called).
+    truncated: Vec<(u32, u64)>,
     truncation_options: u8,
     /// The tables that it has described in the database whose part is being spelt, and how.
     described: Vec<(u32, Bytes)>,
@@ -402,8 +405,9 @@ impl Encoder {
         let schema = schema_in_feed(&self.wanted.own, database, table.schema.as_deref());
         let unsent =
             is_published.then(|| relation_message(oid, &schema, &table, *self.wanted.own == *database));
+        let called = blake3::hash([&schema, "\0", &table.name].concat().as_bytes()).as_slice().get_u64();
         let guarded = table.has_row_security.then(|| table.name.into());
-        Relation { oid, digest: blake3::hash(&[]), operations, unsent, guarded }
+        Relation { oid, digest: blake3::hash(&[]), called, operations, unsent, guarded }
     }
 
     fn check_tables_again(&mut self) {
@@ -432,13 +436,19 @@ impl Open {
             self.end_truncation(sink);
         }
         if let Some(message) = relation.unsent.take() {
+            // Its old name must be emptied first. The others are named again, since a foreign key may tie them to it.
+            if self.truncated.iter().any(|&(oid, called)| oid == relation.oid && called != relation.called) {
+                let again = self.truncated.clone();
+                self.end_truncation(sink);
+                self.truncated = again;
+            }
             self.send(Lsn(0), [&message, &[]], sink);
         }
         match (operation, body) {
             (Operation::Truncate, &[options]) => {
                 self.truncation_options = options;
-                self.truncated.retain(|earlier| *earlier != relation.oid);
-                self.truncated.push(relation.oid);
+                self.truncated.retain(|(earlier, _)| *earlier != relation.oid);
+                self.truncated.push((relation.oid, relation.called));
             }
             _ => {
                 let [a, b, c, d] = relation.oid.to_be_bytes();
@@ -452,7 +462,7 @@ impl Open {
             let mut message = vec![Record::kind(Operation::Truncate)];
             message.put_u32(self.truncated.len() as u32);
             message.push(self.truncation_options);
-            self.truncated.drain(..).for_each(|oid| message.put_u32(oid));
+            self.truncated.drain(..).for_each(|(oid, _)| message.put_u32(oid));
             self.send(Lsn(self.next.0 - 1), [&message, &[]], sink);
         }
     }

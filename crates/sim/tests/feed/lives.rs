@@ -270,3 +270,33 @@ fn a_replica_follows_copies_restores_and_drops_while_a_node_fails() {
         });
     }
 }
+
+#[test]
+fn a_table_is_truncated_under_each_name_that_it_was_truncated_by() {
+    on_one_node(100 * SECOND, async |cluster| {
+        run(
+            cluster,
+            "CREATE TABLE shop.a (id int PRIMARY KEY); CREATE TABLE shop.child (id int REFERENCES shop.a)",
+        )
+        .await;
+        run(cluster, "CREATE PUBLICATION feed FOR ALL TABLES WITH (databases = 'shop')").await;
+        assert_eq!(ask(cluster, CREATE).await, "slot");
+        for (change, name) in [("ADD note text", "a"), ("RENAME TO b", "b")] {
+            let sql = format!(
+                "TRUNCATE shop.child, shop.a; ALTER TABLE shop.a {change}; TRUNCATE shop.child, shop.{name}"
+            );
+            run(cluster, &sql).await;
+        }
+        let (mut consumer, mut sent) =
+            (consume(cluster, "postgres", "postgres").await, BTreeMap::<_, Vec<_>>::new());
+        let mut transactions = 0;
+        while transactions < 2 {
+            let Event::Transaction { changes, .. } = consumer.next().await.unwrap() else { continue };
+            changes.iter().for_each(|it| sent.entry(it.position).or_default().push(it.table.name.clone()));
+            transactions += 1;
+        }
+        sent.values_mut().for_each(|names| names.sort());
+        // A subscriber would refuse a parent without its child.
+        assert_eq!(Vec::from_iter(sent.into_values()), [["a", "child"], ["a", "child"], ["b", "child"]]);
+    });
+}
