@@ -6,6 +6,8 @@ An independent test of transactions, run by a model, left this as a lead. A defe
 
 **Cause.** No answer says what failed work has drawn, so a session forgets its values at an error. It did that only for a statement's error, and not for a commit's.
 
-**Fix.** It forgets them at both, and `currval` gets 0A000 until the next `nextval`, as the manual says. A conflict keeps them, since nothing of that run is kept.
+**What failed.** The first fix forgot them at both. Another independent test found that `currval` then got 0A000 after any COMMIT that a deferred constraint failed, where a3d88760 had answered rightly.
 
-The test is `currval_is_not_stale_after_a_commit_that_drew_and_failed`.
+**Fix.** Deferred triggers report their draws when they fail, as they do when they succeed. The session forgets its values only if triggers may have been deferred, and the commit was stopped or is in doubt.
+
+The test is `currval_follows_the_draws_of_a_commit_that_fails`.

@@ -5,7 +5,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use sql::scan::{Modes, split_names};
+use sql::{
+    EverSet,
+    scan::{Modes, split_names},
+};
 use values::{Result, SqlError, SqlState, Zone, fail, quote_identifier};
 
 use crate::{
@@ -17,8 +20,6 @@ use crate::{
 };
 
 const MAX_SETTINGS: usize = 256;
-/// Of all the names that an application has set in one session, which is about a thousand. They travel with each statement.
-const MAX_NAME_BYTES: usize = 48 << 10;
 const MAX_VALUE_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy)]
@@ -246,8 +247,7 @@ pub struct Settings {
     pub lock_timeout: Option<std::num::NonZeroU32>,
     /// Those that it listens on, if any.
     pub channels: Option<crate::listener::Channels>,
-    /// The application's settings that the session has ever set, from the first. One whose value is undone is left empty.
-    ever_set: Option<Arc<Vec<String>>>,
+    ever_set: Option<Arc<EverSet>>,
     pub for_statements: Option<Arc<sql::Settings>>,
     /// Of those, since any change may copy them, and a savepoint or a pending statement may keep each copy.
     weight: Weight,
@@ -316,7 +316,10 @@ impl Settings {
             return Ok(path.names.iter().map(|name| quote_identifier(name)).collect::<Vec<_>>().join(", "));
         }
         let value = self.values.get(name).map(String::as_str).or(known(name).map(|(_, default, _)| *default));
-        value.map(String::from).ok_or_else(|| unrecognized(name))
+        value
+            .or_else(|| self.has_ever_set(name).then_some(""))
+            .map(String::from)
+            .ok_or_else(|| unrecognized(name))
     }
 
     /// Cut short as PostgreSQL cuts it.
@@ -403,7 +406,14 @@ impl Settings {
             fail!(LIMIT_EXCEEDED, "a session may hold at most {MAX_SETTINGS} settings");
         }
         if is_applications(name) {
-            self.note_set(name)?;
+            self.note_set(name);
+            // The last release knows only those that are spelt out, and could hold no more than these.
+            if value.is_empty() && self.values.by_name.len() > MAX_SETTINGS {
+                Arc::make_mut(&mut self.values).by_name.remove(name);
+                Arc::make_mut(self.for_statements.get_or_insert_default()).remove_own(name);
+                self.send_names();
+                return Ok(());
+            }
             Arc::make_mut(self.for_statements.get_or_insert_default()).set_own(name, &value);
         }
         if name == "application_name" {
@@ -413,30 +423,38 @@ impl Settings {
         Ok(())
     }
 
-    pub fn ever_set(&self) -> &[String] {
-        self.ever_set.as_deref().map_or(&[], Vec::as_slice)
+    pub fn count_ever_set(&self) -> usize {
+        self.ever_set.as_deref().map_or(0, EverSet::count)
     }
 
-    fn note_set(&mut self, name: &str) -> Result<()> {
-        if !self.ever_set().iter().any(|it| it == name) {
-            if size_of_strings(self.ever_set().iter()) + name.len() > MAX_NAME_BYTES {
-                let message = "this session has used too many names for settings";
-                return Err(SqlError::new(SqlState::LIMIT_EXCEEDED, message)
-                    .with_hint("A name lasts as long as its session. Use fewer, or connect again."));
-            }
-            Arc::make_mut(self.ever_set.get_or_insert_default()).push(name.into());
+    fn has_ever_set(&self, name: &str) -> bool {
+        self.ever_set.as_ref().is_some_and(|names| names.contains(name))
+    }
+
+    fn note_set(&mut self, name: &str) {
+        if !self.has_ever_set(name) {
+            Arc::make_mut(self.ever_set.get_or_insert_default()).push(name);
         }
-        Ok(())
+    }
+
+    /// Statements need them once one of them has no value.
+    fn send_names(&mut self) {
+        if let Some(names) = &self.ever_set {
+            Arc::make_mut(self.for_statements.get_or_insert_default())
+                .set_own(EverSet::NAME, names.as_value());
+        }
+    }
+
+    /// As one more setting.
+    pub fn ever_set(&self) -> Option<(String, String)> {
+        self.ever_set.as_ref().map(|names| (EverSet::NAME.into(), names.as_value().into()))
     }
 
     /// For settings that take the place of `later` ones.
     pub fn keep_names_of(&mut self, later: &Settings) {
-        self.ever_set.clone_from(&later.ever_set);
-        let undone = later.ever_set().iter().filter(|name| self.values.get(name).is_none());
-        let undone = Vec::from_iter(undone.map(|name| (name.clone(), String::new())));
-        if !undone.is_empty() {
-            Arc::make_mut(self.for_statements.get_or_insert_default()).add_own(undone.iter().cloned());
-            Arc::make_mut(&mut self.values).extend(undone);
+        if later.count_ever_set() > self.count_ever_set() {
+            self.ever_set.clone_from(&later.ever_set);
+            self.send_names();
         }
     }
 
@@ -616,7 +634,8 @@ impl Scoped {
             let changed = change(settings);
             let bytes = settings.for_statements.as_deref().map_or(0, sql::Settings::size_in_bytes);
             let channels = settings.channels.iter().flat_map(|all| all.iter()).map(|it| 64 + it.len());
-            settings.weight = settings.tally().weigh(bytes + channels.sum::<usize>());
+            let names = settings.ever_set.as_ref().map_or(0, |it| it.as_value().len());
+            settings.weight = settings.tally().weigh(bytes + names + channels.sum::<usize>());
             changed
         };
         let alike = Arc::ptr_eq(&self.current, &self.after_commit);
@@ -638,7 +657,7 @@ impl Scoped {
 
     pub fn go_back_to(&mut self, earlier: Self) {
         let later = std::mem::replace(self, earlier).current;
-        if later.ever_set().len() > self.current.ever_set().len() {
+        if later.count_ever_set() > self.current.count_ever_set() {
             let keep = |settings: &mut Settings| {
                 settings.keep_names_of(&later);
                 Ok(())
@@ -648,18 +667,19 @@ impl Scoped {
     }
 
     /// For a setting that stored code has set, in work that was undone.
-    pub fn keep_name(&mut self, name: &str) -> Result<()> {
-        self.change(false, |settings| {
-            settings.note_set(name)?;
-            settings.keep_names_of(&settings.clone());
+    pub fn keep_name(&mut self, name: &str) {
+        let keep = |settings: &mut Settings| {
+            settings.note_set(name);
+            settings.send_names();
             Ok(())
-        })
+        };
+        self.change(false, keep).ok();
     }
 
     /// The others were set by statements that the session ran ahead to, and that an error has since skipped.
     pub fn keep_first_names(&mut self, count: usize) {
-        if self.current.ever_set().len() > count {
-            let first = self.current.ever_set()[..count].to_vec();
+        if let Some(names) = self.current.ever_set.as_ref().filter(|it| it.count() > count) {
+            let first = names.first(count);
             Arc::make_mut(&mut self.current).ever_set = Some(first.into());
         }
     }

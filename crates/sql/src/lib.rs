@@ -27,6 +27,7 @@ mod cache;
 mod database;
 mod define;
 mod engine;
+mod ever_set;
 pub mod feed;
 pub mod file;
 mod folding;
@@ -74,6 +75,7 @@ pub use database::{
 };
 pub use define::online::{Headway, Slice};
 pub use engine::{Engine, PlantedBug, Run, RunOptions, Stop, check_syntax, may_be_syntax_error};
+pub use ever_set::EverSet;
 pub use leftovers::Leftovers;
 pub use limits::{
     Limits, Progress, builds_too_much, cannot_sort, is_from_sorting, timed_out, writes_too_much,

@@ -219,19 +219,19 @@ impl Settings {
             )
     }
 
+    /// Empty ones do not count, so RESET makes room. The session bounds their number.
     pub fn set_own(&mut self, name: &str, value: &str) {
-        self.own.iter_mut().for_each(|own| own.retain(|(other, _)| other != name));
-        self.add_own([(name.into(), value.into())]);
-    }
-
-    /// Empty ones do not count, so RESET ALL always makes room. The session bounds their names.
-    pub fn add_own(&mut self, new: impl IntoIterator<Item = (String, String)>) {
         const MAX_BYTES: usize = 4 << 10;
+        self.remove_own(name);
         self.own.take_if(|own| {
-            own.extend(new);
-            let filled = own.iter().filter(|(_, value)| !value.is_empty());
+            own.push((name.into(), value.into()));
+            let filled = own.iter().filter(|(name, value)| !value.is_empty() && name != crate::EverSet::NAME);
             size_of_strings(filled.flat_map(|(name, value)| [name, value])) > MAX_BYTES
         });
+    }
+
+    pub fn remove_own(&mut self, name: &str) {
+        self.own.iter_mut().for_each(|own| own.retain(|(other, _)| other != name));
     }
 }
 

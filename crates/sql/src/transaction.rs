@@ -191,7 +191,10 @@ impl<'a> Transaction<'a> {
             let mut context = self.connection.context();
             context.counters.end(answers.len(), true, drawn);
             context.owed.deferred_by = None;
-            let (effects, fired) = with_locks(fired, &mut context.locks);
+            let (mut effects, fired) = with_locks(fired, &mut context.locks);
+            if fired.is_err() && statement.naming.sees_schemas {
+                effects.drew = context.counters.drew.take();
+            }
             *unanswered = (!effects.locks.is_empty() || effects.has_news()).then(|| effects.into());
             fired?;
         }

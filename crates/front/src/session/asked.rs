@@ -141,13 +141,6 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
-    /// As [`Self::adopt`], for a setting whose change was undone.
-    pub(super) fn adopt_name(&mut self, name: &str) {
-        if let Err(error) = self.settings.keep_name(name) {
-            self.closed = Some(error.into());
-        }
-    }
-
     /// Its transaction may have committed, so this cannot fail.
     pub(super) fn adopt(&mut self, database: &Arc<str>, errands: Vec<Errand>, settings: Vec<Setting>) {
         if *database != self.own {

@@ -194,7 +194,7 @@ impl<B: Backend> Session<'_, B> {
         let names =
             self.settings.current.names().chain([ISOLATION, READ_ONLY, DEFERRABLE]).chain(Limit::settings());
         let shown = |name: &str| Some((name.to_owned(), self.show(&name.to_ascii_lowercase()).ok()?));
-        names.filter_map(shown).collect()
+        names.filter_map(shown).chain(self.settings.current.ever_set()).collect()
     }
 
     fn reset(&mut self, name: &str, local: bool) -> Result<()> {

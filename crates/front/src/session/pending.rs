@@ -412,8 +412,9 @@ impl<B: Backend> Session<'_, B> {
             self.drew.learn(&answer);
             self.tell(&answer.notices);
         }
-        // No answer says what deferred triggers drew before that.
-        if error.is_some_and(|it| !crate::backend::is_conflict(it)) {
+        // A commit that was stopped, or whose outcome is unknown, does not say what its deferred triggers drew.
+        let is_untold = |error| concerns_them_all(error) && !crate::backend::is_conflict(error);
+        if self.block.may_have_deferred && error.is_some_and(is_untold) {
             self.drew.forget();
         }
     }
@@ -447,7 +448,7 @@ impl<B: Backend> Session<'_, B> {
     pub(super) fn tell_from(&mut self, least: Level, notices: &[Notice]) {
         for notice in notices {
             match Aside::in_notice(notice) {
-                Some(Aside::Undone(name)) => self.adopt_name(name),
+                Some(Aside::Undone(name)) => self.settings.keep_name(name),
                 Some(Aside::MayDefer) => self.block.may_have_deferred = true,
                 None if notice.level < least => {}
                 None => self.replies.error(crate::wire::Severity::Notice(notice.level), &notice.report),

@@ -22,7 +22,7 @@ pub struct Mark {
     has_snapshot: bool,
     pub savepoint: Option<Arc<Savepoint>>,
     changes_to_statements: usize,
-    settings_ever_set: u16,
+    settings_ever_set: u32,
     told: Option<Values>,
 }
 
@@ -61,7 +61,7 @@ impl<B: Backend> Session<'_, B> {
             has_snapshot: self.block.has_snapshot,
             savepoint: self.block.savepoint.clone(),
             changes_to_statements: self.statements.changes(),
-            settings_ever_set: self.settings.current.ever_set().len() as u16,
+            settings_ever_set: self.settings.current.count_ever_set() as u32,
             told: self.told.clone(),
         }
     }
@@ -77,7 +77,7 @@ impl<B: Backend> Session<'_, B> {
             settings_ever_set,
             told,
         } = mark;
-        self.settings.keep_first_names(settings_ever_set.into());
+        self.settings.keep_first_names(settings_ever_set as usize);
         let reached = std::mem::replace(&mut self.position, position);
         let spans_requests = reached.request != position.request;
         if may_have_committed(error) && reached.next > position.next {

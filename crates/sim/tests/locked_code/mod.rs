@@ -926,27 +926,42 @@ fn locks_on_other_rows_do_not_fail_a_reader_that_locks_late() {
 }
 
 #[test]
-fn currval_is_not_stale_after_a_commit_that_drew_and_failed() {
+fn currval_follows_the_draws_of_a_commit_that_fails() {
     on_three_nodes(async |cluster| {
         let set_up = format!(
             "CREATE SEQUENCE s; {};
-            CREATE CONSTRAINT TRIGGER late AFTER INSERT ON noise INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION late()",
-            function("late()", "trigger", "PERFORM nextval('s'); RAISE 'no'")
+            CREATE CONSTRAINT TRIGGER late AFTER INSERT ON noise INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION late();
+            CREATE TABLE keys (n int UNIQUE INITIALLY DEFERRED); CREATE TABLE mill.public.keys (n int UNIQUE INITIALLY DEFERRED)",
+            function(
+                "late()",
+                "trigger",
+                "IF NEW.n > 0 THEN PERFORM nextval('s'); END IF; IF NEW.n < 2 THEN RAISE 'no'; END IF; RETURN NEW"
+            )
         );
         let (mut client, _) = two_after(cluster, &set_up).await;
-        for (earlier, last) in [
-            ("", "INSERT INTO noise VALUES (1)"),
-            ("", "BEGIN; INSERT INTO noise VALUES (1); COMMIT"),
-            ("", "DO $$ BEGIN INSERT INTO noise VALUES (1); COMMIT; END $$"),
-            ("BEGIN; INSERT INTO noise VALUES (1)", "COMMIT"),
-            ("BEGIN; TABLE noise", "INSERT INTO noise VALUES (1); COMMIT"),
+        for (write, error, draws) in [
+            ("INSERT INTO keys VALUES (1), (1)", "23505", 0),
+            ("INSERT INTO noise VALUES (0)", "P0001", 0),
+            ("INSERT INTO noise VALUES (2), (1)", "P0001", 2),
+            ("INSERT INTO noise VALUES (2); INSERT INTO keys VALUES (1), (1)", "23505", 1),
+            ("INSERT INTO noise VALUES (2); INSERT INTO mill.public.keys VALUES (1), (1)", "23505", 1),
         ] {
-            let stale = client.say("SELECT nextval('s')").await.parse::<i64>().unwrap();
-            client.say(&format!("SELECT 1; {earlier}")).await;
-            assert_eq!(client.say(last).await, "P0001");
-            let told = client.say("SELECT currval('s')").await;
-            assert!(told == "0A000" || told.parse::<i64>().unwrap() > stale, "{earlier}, {last}: {told}");
+            for (earlier, last) in [
+                ("", "#"),
+                ("", "BEGIN; #; COMMIT"),
+                ("BEGIN; #", "COMMIT"),
+                ("BEGIN; TABLE noise", "#; COMMIT"),
+            ] {
+                let before = client.say("SELECT nextval('s')").await.parse::<i64>().unwrap();
+                client.say(&format!("SELECT 1; {}", earlier.replace('#', write))).await;
+                assert_eq!(client.say(&last.replace('#', write)).await, error);
+                let told = client.say("SELECT currval('s')").await;
+                assert_eq!(told, (before + draws).to_string(), "{write}, {earlier}, {last}");
+            }
         }
+        // There it is a statement that fails.
+        assert_eq!(client.say("DO $$ BEGIN INSERT INTO noise VALUES (1); COMMIT; END $$").await, "P0001");
+        assert_eq!(client.say("SELECT currval('s')").await, "0A000");
     });
 }
 

@@ -169,8 +169,11 @@ impl Context {
     }
 
     fn note_name(&mut self, name: &str) -> Result<()> {
-        let mut sessions = self.settings.iter().flat_map(|it| it.own.iter().flatten());
-        if sessions.any(|(own, _)| own == name) || self.has_named(name) {
+        let sessions = self.settings.as_ref().and_then(|it| it.own.as_deref()).unwrap_or_default();
+        if sessions.iter().any(|(own, _)| own == name)
+            || crate::EverSet::has_in(sessions, name)
+            || self.has_named(name)
+        {
             return Ok(());
         }
         if self.sender.attention == Attention::None {

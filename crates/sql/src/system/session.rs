@@ -157,13 +157,10 @@ pub const BUILTINS: &[Builtin] = &[
         }
         let own = context.settings.as_ref().map_or(Some(&[][..]), |it| it.own.as_deref());
         let own = own.filter(|_| crate::stored::is_applications_own(name));
-        match settings(context)
-            .or_else(|refusal| own.ok_or(refusal))?
-            .iter()
-            .find(|(own, _)| own.eq_ignore_ascii_case(name))
-        {
+        let all = settings(context).or_else(|refusal| own.ok_or(refusal))?;
+        match all.iter().find(|(own, _)| own.eq_ignore_ascii_case(name)) {
             Some((_, value)) => Ok(value.datum()),
-            None if context.has_named(name) => Ok("".into()),
+            None if context.has_named(name) || crate::EverSet::has_in(all, name) => Ok("".into()),
             None if crate::is_setting(name) => syntax::refuse(format_args!("the setting {name}")),
             None if arguments.get(1).is_some_and(Value::bool) => Ok(Value::Null),
             None => fail!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\""),
