@@ -231,6 +231,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A lock can be granted on a snapshot from before its last holder](bug-a-lock-is-granted-on-an-old-snapshot.md) | fixed |
 | committing | [A live transaction lost its locks after ten minutes](bug-a-lock-lapsed-after-ten-minutes.md) | fixed |
 | committing | [Losing one of a log's last batches, or a term's last decision, halved a payment with no error](bug-a-lost-last-object-halved-a-payment.md) | fixed |
+| committing | [A lost lock was taken again out of order](bug-a-lost-lock-was-taken-out-of-order.md) | fixed |
 | committing | [Four coincidences let one lost object halve a payment](bug-a-lost-object-still-halved-a-payment.md) | fixed |
 | committing | [A move to a newer snapshot handed out a job without its lock](bug-a-move-handed-out-a-job-without-its-lock.md) | fixed |
 | committing | [A payment backed off just as a stall of the bucket ended](bug-a-payment-backed-off-after-a-stall.md) | fixed |

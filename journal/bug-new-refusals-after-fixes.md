@@ -2,9 +2,8 @@
 
 Kind: bug. Area: committing. Status: open.
 
-Two independent tests of 302133f3, run by models, found these. None needs a fault but the last, and none stores anything wrong. No fix has been tried.
+Two independent tests of 302133f3, run by models, found these. None needs a fault, and none stores anything wrong. No fix has been tried.
 
 | What happens | Since | Cause, and a fix to try |
 |---|---|---|
 | `HAVING grouping()` over a subquery that calls a writing function gets 0A000 | f65f5e8a | Reported, and not tried again after 81e43d61 |
-| Four transactions that lock in one order got 40P01 after nodes were killed, beside whole payments | Perhaps 1981c76f. Three runs of 72f09c61 had none | Not traced. Those payments took their rows in any order |

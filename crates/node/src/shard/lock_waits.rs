@@ -71,8 +71,8 @@ impl LockWaits {
 
     /// The inner error is the statement's. After either, the caller must give up its place in the queue.
     ///
-    /// A wait `is_for_replay` if an earlier step needs its row again, because it has lost or shared it. That is out of its
-    /// client's order, so a cycle through it is no client's deadlock, and only the replay fails, with a conflict.
+    /// A wait `gives_way` if it may be for a row that an earlier step has lost or shared. That is out of its client's order,
+    /// so a cycle through it is no client's deadlock, and only this wait fails, with a conflict.
     pub async fn wait(
         &self,
         shard: &Shard,
@@ -80,7 +80,7 @@ impl LockWaits {
         holder: &Holder,
         wanted: &Wanted,
         granted: &Notify,
-        is_for_replay: bool,
+        gives_way: bool,
     ) -> Result<Result<(), SqlError>, Refusal> {
         let lock = match wanted.target {
             Target::Table(table) => ListedLock::Table(shard.id.0.clone(), table, wanted.mode),
@@ -88,7 +88,7 @@ impl LockWaits {
         };
         let (patience, timeout) = (patience_for(part, wanted), timeout_of(part));
         let (began, since, mut next_search) = (self.host.now(), self.host.wall_micros(), DEADLOCK_TIMEOUT);
-        let since = since + if is_for_replay && pages::active_format() >= 13 { GIVES_WAY } else { 0 };
+        let since = since + if gives_way && pages::active_format() >= 13 { GIVES_WAY } else { 0 };
         let waiting = self.shared.front.waits().begin(self.host.random());
         let waiter = Party { process: part.terms.process, transaction: Some(holder.transaction.0) };
         // A survey that showed a deadlock, which the next must confirm.
@@ -161,7 +161,7 @@ impl LockWaits {
                 if has_ended {
                     holder.oust(foremost, wanted.target);
                 } else if earlier.is_some_and(|earlier| wait.closes_cycle(&earlier, &all)) {
-                    if is_for_replay {
+                    if gives_way {
                         return Err(Cause::Conflict.into());
                     }
                     let detail =

@@ -161,6 +161,8 @@ pub struct Holder {
     pub written_by_others: Mutex<Set<Target>>,
     /// Its step has taken locks and stopped for a sequence. The snapshot on which it goes on may be too old for them.
     pub is_interrupted: AtomicBool,
+    /// Its earlier steps have lost their locks here, so it may now wait out of its client's order.
+    pub has_lost_locks: AtomicBool,
     is_broken: AtomicBool,
 }
 
@@ -235,6 +237,7 @@ impl RowLocks {
                 holds_since,
                 written_by_others,
                 is_interrupted,
+                has_lost_locks: AtomicBool::default(),
                 is_broken,
             });
             *known = Arc::downgrade(&holder);

@@ -110,6 +110,13 @@ impl Ran {
         self.results.answers.iter().chain(self.unanswered.as_deref())
     }
 
+    /// Whether it has run an earlier step again that wants a lock.
+    pub fn has_replayed_lock(&self) -> bool {
+        self.first_lock
+            .as_ref()
+            .is_some_and(|it| it.statement.is_none() && it.wanted.is_lock() && !it.has_handlers)
+    }
+
     /// Readies for the client what deferred triggers have raised and drawn. An interactive transaction may have no answer left to give.
     fn report_commit(&mut self, part: &Part) {
         match (self.unanswered.take().filter(|it| it.has_news()), self.results.answers.last_mut()) {
@@ -415,7 +422,7 @@ impl Runner {
             }
             Ok(mut ran) => {
                 effort.passing.iter().for_each(|passing| passing.secure(shard, &ran.footprint));
-                if let Some(first) = ran.first_lock.take().filter(|_| !part.keeps_locks(goal)) {
+                if let Some(first) = ran.first_lock.take_if(|_| !part.keeps_locks(goal)) {
                     // It has lost what it held here. To wait for that again would be out of its order, and could deadlock.
                     let holds_nothing = || shard.row_locks_of(part).is_none_or(|holder| holder.count() == 0);
                     if first.statement.is_none() && part.course.stops_writers && holds_nothing() {

@@ -35,3 +35,30 @@ fn a_commit_that_waits_for_a_row_again_gives_way() {
         });
     }
 }
+
+/// The first loses its row with the owner, and does not notice, since its next database takes it to a new snapshot of both.
+#[test]
+fn a_statement_that_waits_for_a_lost_row_gives_way() {
+    let [here, there] = ["balance", "mill.public.balance"].map(|it| format!("SELECT FROM {it} FOR UPDATE"));
+    let write = "UPDATE balance SET cents = 100";
+    let forms = [(&*here, write), (write, write), (write, &*here)];
+    for ((lost, again), writes_after) in forms.into_iter().flat_map(|form| [(form, 1), (form, 5)]) {
+        on_three_nodes(async |cluster| {
+            let owner = cluster.owner_of("shop").unwrap();
+            let (mut first, mut second) =
+                join!(Client::new(cluster, owner + 1), Client::new(cluster, owner + 2));
+            assert_eq!(first.say(&format!("BEGIN; {lost}")).await, "");
+            cluster.kill(owner);
+            let both = "TABLE mill.public.balance; TABLE balance";
+            assert!(cluster.until(30 * SECOND, async || second.say(both).await == "100").await);
+            assert_eq!(first.say(&there).await, "");
+            assert_eq!(second.say(&format!("BEGIN; {here}")).await, "");
+            let after = async |seconds, client: &mut Client, sql| {
+                cluster.sleep(seconds * SECOND).await;
+                client.say(sql).await
+            };
+            let told = join!(after(writes_after, &mut first, again), after(3, &mut second, &there));
+            assert_eq!(<[_; 2]>::from(told), ["40001", ""], "{lost}; {again}: {writes_after}");
+        });
+    }
+}

@@ -74,7 +74,9 @@ impl Overlays {
             return Ok(Taken::All);
         }
         let locks = shard.row_locks.get_or_init(Arc::default);
-        let holder = &**pin.locks.insert(locks.enter(by.transaction));
+        let holder = locks.enter(by.transaction);
+        holder.has_lost_locks.fetch_or(holder.count() == 0 && has_locked_before(part, pin, ran), SeqCst);
+        let holder = &**pin.locks.insert(holder);
         // A change that is read back has the mode of a plain lock, which does not wait for a row that lingers.
         let lingering = holder.lingering_among(&targets);
         let changes = ran.footprint.locks().take_while(|_| !lingering.is_empty());
@@ -107,7 +109,8 @@ impl Overlays {
                     return Ok(Taken::Missed);
                 }
                 Asked::Queued(granted) => {
-                    let wait = self.runner.lock_waits.wait(shard, part, holder, &wanted, &granted, false);
+                    let gives_way = holder.has_lost_locks.load(SeqCst);
+                    let wait = self.runner.lock_waits.wait(shard, part, holder, &wanted, &granted, gives_way);
                     if let Err(error) = Box::pin(wait).await? {
                         let may_catch =
                             answers[index].guarded.is_some() && error.state == SqlState::LOCK_NOT_AVAILABLE;
@@ -201,6 +204,15 @@ impl Overlays {
         let before = on(old).await;
         before.is_none() || before != on(new).await
     }
+}
+
+fn has_locked_before(part: &Part, pin: &Pin, ran: &Ran) -> bool {
+    let owed = pin.overlay.after(part.course.from, &pin.base.state).and_then(sql::Owed::of);
+    part.course.stops_writers
+        || ran.has_replayed_lock()
+        || owed.is_some_and(|it| {
+            it.footprint.locks().any(|lock| lock.mode.is_blind() && matches!(lock.target, Target::Row(_)))
+        })
 }
 
 fn locks_of(answer: &Answer) -> impl Iterator<Item = Wanted> {
