@@ -41,25 +41,6 @@ const FIRM_TERM: Duration = Duration::from_secs(20);
 /// For so long a change waits for a row that only lingers with another transaction. In PostgreSQL it would not wait at all.
 const LINGERING_TERM: Duration = Duration::from_secs(5);
 
-/// For so long a transaction may keep others waiting for a [turn](super::turns). Its client may be waiting for one of them.
-const TURN_TERM: Duration = Duration::from_secs(5);
-/// For all of one transaction's turns on one shard.
-const MOST_WAIT_FOR_TURNS: Duration = Duration::from_secs(20);
-
-/// However a wait for a turn ends, it leaves no place in the queue.
-struct TurnWait<'a>(&'a Holder, Target);
-
-impl Drop for TurnWait<'_> {
-    fn drop(&mut self) {
-        self.0.go_out_of_turn(self.1);
-    }
-}
-
-/// A whole transaction has another token on each shard, so only its session tells what it waits for elsewhere.
-fn party((claimant, _): &(Claimant, Instant)) -> Party {
-    Party { process: claimant.process, transaction: claimant.node.map(|_| claimant.transaction.0) }
-}
-
 fn patience_for(part: &Part, wanted: &Wanted) -> Duration {
     match (wanted.if_locked, wanted.timeout.map_or(part.terms.lock_timeout, NonZeroU32::new)) {
         (IfLocked::Wait, limit) => {
@@ -137,6 +118,11 @@ impl LockWaits {
             let lingerers = holder.lingerers(wanted.target);
             let holding =
                 blockers.iter().filter(|(it, _)| it.node.is_some() && !lingerers.contains(&it.transaction));
+            // A whole transaction has another token on each shard, so only its session tells what it waits for elsewhere.
+            let party = |(it, _): &(Claimant, _)| Party {
+                process: it.process,
+                transaction: it.node.map(|_| it.transaction.0),
+            };
             let wait = LockWait { waiter, lock: lock.clone(), blockers: holding.map(party).collect(), since };
             waiting.show(wait.clone());
             // A firm pass gives way at once, or each cycle through it would stop the row's whole queue for a second.
@@ -189,68 +175,6 @@ impl LockWaits {
                 }
             }
             self.host.timeout(TICK.min(patience - waited), granted.notified()).await;
-        }
-    }
-
-    /// Where a wait for a lock would time out or close a deadlock, this one goes on out of turn.
-    pub async fn wait_for_turn(
-        &self,
-        shard: &Shard,
-        part: &Part,
-        holder: &Holder,
-        turn: Target,
-        granted: &Notify,
-    ) -> Result<(), Refusal> {
-        let (_place, began) = (TurnWait(holder, turn), self.host.now());
-        let patience = MOST_WAIT_FOR_TURNS.min(timeout_of(part).unwrap_or(Duration::MAX) / 4);
-        let patience = patience.saturating_sub(*holder.waited_for_turns.lock());
-        let ended = tokio::select! {
-            biased;
-            () = granted.notified() => Ok(()),
-            () = self.host.sleep(patience) => Ok(()),
-            ended = self.watch_turn(shard, part, holder, turn) => ended,
-        };
-        *holder.waited_for_turns.lock() += self.host.now() - began;
-        ended
-    }
-
-    /// Takes a turn from those who keep it too long. Ends if the wait for it is in a cycle.
-    async fn watch_turn(
-        &self,
-        shard: &Shard,
-        part: &Part,
-        holder: &Holder,
-        turn: Target,
-    ) -> Result<(), Refusal> {
-        let (waiting, since) =
-            (self.shared.front.waits().begin(self.host.random()), self.host.wall_micros() + GIVES_WAY);
-        let waiter = Party { process: part.terms.process, transaction: Some(holder.transaction.0) };
-        loop {
-            let now = self.host.now();
-            shard.tip(now).map_err(|_| Cause::QueueMoved)?;
-            let blockers = holder.blockers(turn, now);
-            for &(other, since) in &blockers {
-                let term = if other.node.is_some() || other.is_firm { TURN_TERM } else { PASS_TERM };
-                if now - since >= term || other.node.is_some_and(|node| self.peers.is_silent(node)) {
-                    holder.end_turns_of(other);
-                }
-            }
-            let holding = blockers.iter().filter(|it| it.0.node.is_some());
-            let wait =
-                LockWait { waiter, lock: ListedLock::Rows, blockers: holding.map(party).collect(), since };
-            waiting.show(wait.clone());
-            if blockers.iter().any(|&(_, since)| now - since >= PASS_TERM) {
-                let all = self.on_all_nodes(PASS_TERM).await;
-                for firm in blockers.iter().filter(|it| it.0.is_firm && party(it).may_wait_for(waiter, &all))
-                {
-                    holder.oust(firm.0, turn);
-                }
-                // Even if another wait of the cycle began later.
-                if (LockWait { since: i64::MAX, ..wait }).closes_cycle(&all, &all) {
-                    return Ok(());
-                }
-            }
-            self.host.sleep(TICK).await;
         }
     }
 

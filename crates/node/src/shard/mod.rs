@@ -37,7 +37,6 @@ pub mod state;
 pub mod storage;
 mod strain;
 pub mod streams;
-mod turns;
 mod underway;
 pub mod unowned;
 pub mod uploads;

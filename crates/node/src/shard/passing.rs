@@ -14,7 +14,6 @@ use super::{
     lock_waits::LockWaits,
     row_locks::{Asked, Claimant, Holder, LAST_STEP},
     state::Shard,
-    turns::{is_turn, turn_for},
 };
 use crate::rpc::{
     plan::{Goal, Part, Token},
@@ -67,23 +66,6 @@ pub fn may_pass_a_lock(shard: &Shard, part: &Part, goal: Goal, footprint: &Footp
         locks.has_rows_locked_in(unlisted, by) && part.all_statements().any(may_change_rows)
             || wanted.any(|it| it.if_locked != IfLocked::Skip && locks.is_taken(by, &it))
     })
-}
-
-/// For a run that has drawn from a sequence and is to commit: the first of its [turns](super::turns) that another has.
-pub fn taken_turn(
-    shard: &Shard,
-    part: &Part,
-    footprint: &Footprint,
-    passing: Option<&Passing>,
-) -> Option<Box<Obstacle>> {
-    let locks = shard.row_locks.get().filter(|locks| locks.has_others_than(part.interactive))?;
-    if passing.is_some_and(|it| it.failure.is_some()) {
-        return None;
-    }
-    let by = passing.map_or_else(|| claimant(part, Goal::Commit), |passing| passing.by);
-    let mut turns = footprint.locks().filter_map(|it| turn_for(it.table, it.target, it.mode));
-    let wanted = turns.find(|turn| locks.is_taken(by, turn))?;
-    Some(Box::new(Obstacle { wanted, statement: Some(0), has_handlers: false }))
 }
 
 /// After so many, the rows that it has waited for may keep being taken again while it waits for the next.
@@ -155,13 +137,9 @@ impl Passing {
             self.insist();
         } else if let Some(Obstacle { wanted, statement, has_handlers }) = self.in_the_way.take()
             && let Asked::Queued(granted) = self.passes.ask(self.by, &wanted, LAST_STEP)
+            && let Err(error) =
+                waits.wait(shard, part, &self.passes, &wanted, &granted, statement.is_none()).await?
         {
-            if is_turn(wanted.target, wanted.mode) {
-                return waits.wait_for_turn(shard, part, &self.passes, wanted.target, &granted).await;
-            }
-            let waited =
-                waits.wait(shard, part, &self.passes, &wanted, &granted, statement.is_none()).await?;
-            let Err(error) = waited else { return Ok(()) };
             match has_handlers && statement.is_some() && error.state == SqlState::LOCK_NOT_AVAILABLE {
                 true => self.refused.push(wanted),
                 false => self.failure = Some(error),

@@ -17,9 +17,8 @@ use std::{
     ops::Range,
     sync::{
         Arc, Weak,
-        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+        atomic::{AtomicBool, Ordering::SeqCst},
     },
-    time::Duration,
 };
 
 use host::{Instant, Map, Set};
@@ -31,10 +30,7 @@ use sql::{
 };
 use tokio::sync::Notify;
 
-use super::{
-    past_holders::PastHolders,
-    turns::{is_turn, turn_for, twin},
-};
+use super::past_holders::PastHolders;
 use crate::rpc::plan::{Bequest, Claim, Granted, Token};
 
 /// So many of those in a waiter's way are named.
@@ -130,10 +126,6 @@ struct State {
 }
 
 impl State {
-    fn is_turn(&self, target: Target) -> bool {
-        self.queues.get(&target).and_then(|queue| queue.first()).is_some_and(|it| is_turn(target, it.mode))
-    }
-
     fn release(&mut self, transaction: Token, steps: Range<usize>, is_kept: impl Fn(Target, usize) -> bool) {
         let Some((_, asked)) = self.holders.get_mut(&transaction) else { return };
         let first = asked.partition_point(|&(_, step)| step < steps.start);
@@ -171,9 +163,6 @@ pub struct Holder {
     pub is_interrupted: AtomicBool,
     /// Its earlier steps have lost their locks here, so it may now wait out of its client's order.
     pub has_lost_locks: AtomicBool,
-    /// It has had the [turns](super::turns) for all that it changed before this step.
-    pub has_turns_before: AtomicUsize,
-    pub waited_for_turns: Mutex<Duration>,
     is_broken: AtomicBool,
 }
 
@@ -200,16 +189,14 @@ impl RowLocks {
 
     /// Whether others have locked a row of one of these tables, and not merely for a change of their own.
     pub fn has_rows_locked_in(&self, tables: &[u32], by: Claimant) -> bool {
-        let counts = |target, entry: &Entry| {
+        let counts = |entry: &Entry| {
             !entry.mode.is_blind()
-                && !is_turn(target, entry.mode)
                 && entry.by.node.is_some()
                 && entry.by.transaction != by.transaction
                 && entry.table.is_none_or(|table| tables.contains(&table))
         };
-        let has_any = |(target, queue): (_, &Vec<_>)| {
-            matches!(target, &Target::Row(_)) && queue.iter().any(|it| counts(*target, it))
-        };
+        let has_any =
+            |(target, queue): (_, &Vec<_>)| matches!(target, &Target::Row(_)) && queue.iter().any(counts);
         !tables.is_empty() && self.state.lock().queues.iter().any(has_any)
     }
 
@@ -251,8 +238,6 @@ impl RowLocks {
                 written_by_others,
                 is_interrupted,
                 has_lost_locks: AtomicBool::default(),
-                has_turns_before: AtomicUsize::default(),
-                waited_for_turns: Mutex::default(),
                 is_broken,
             });
             *known = Arc::downgrade(&holder);
@@ -267,10 +252,8 @@ impl RowLocks {
         let asked =
             transaction.and_then(|it| state.holders.get(&it)).into_iter().flat_map(|(_, asked)| asked);
         let table_of = |target| state.queues.get(target)?.iter().find_map(|entry| entry.table);
-        let locked = asked
-            .filter(|it| !state.is_turn(it.0))
-            .map(|it| (it.0, table_of(&it.0)))
-            .chain(passed.map(|it| (it.target, Some(it.table))));
+        let locked =
+            asked.map(|it| (it.0, table_of(&it.0))).chain(passed.map(|it| (it.target, Some(it.table))));
         self.past_holders.add(locked, version);
         transaction.inspect(|&transaction| state.release(transaction, ALL_STEPS, |_, _| false));
     }
@@ -309,44 +292,8 @@ impl Holder {
         let waiter = obstacles(queue, queue.len(), &entry, target).next().map(|_| Arc::new(Notify::new()));
         *waits += u64::from(waiter.is_some());
         queue.push(Entry { waiter: waiter.clone(), ..entry });
-        let (_, asked) = holders.entry(self.transaction).or_default();
-        asked.insert(asked.partition_point(|it| it.1 <= step), (target, step));
+        holders.entry(self.transaction).or_default().1.push((target, step));
         waiter.map_or(Asked::Granted, Asked::Queued)
-    }
-
-    /// Those that it needs before it draws from a sequence, each with the step of its change.
-    pub fn turns_due(&self) -> Vec<(Wanted, usize)> {
-        let (state, since) = (self.locks.state.lock(), self.has_turns_before.load(SeqCst));
-        let Some((_, asked)) = state.holders.get(&self.transaction) else { return Vec::new() };
-        let turn = |&(target, step): &(Target, usize)| {
-            let mut own = state
-                .queues
-                .get(&target)?
-                .iter()
-                .filter(|it| (it.by.transaction, it.step) == (self.transaction, step));
-            Some((own.find_map(|it| turn_for(it.table.unwrap_or_default(), target, it.mode))?, step))
-        };
-        asked[asked.partition_point(|it| it.1 < since)..].iter().filter_map(turn).collect()
-    }
-
-    /// If it still waits for this turn, it now has it beside the holder.
-    pub fn go_out_of_turn(&self, target: Target) {
-        if let Some(queue) = self.locks.state.lock().queues.get_mut(&target)
-            && let Some(at) = self.place_in(queue)
-        {
-            queue[at].waiter = None;
-        }
-    }
-
-    /// Takes away the turns that another has. It keeps its locks, and its place in any queue.
-    pub fn end_turns_of(&self, other: Claimant) {
-        let state = &mut *self.locks.state.lock();
-        let asked = state.holders.get(&other.transaction).into_iter().flat_map(|(_, asked)| asked);
-        let has = |&target: &Target| {
-            state.is_turn(target) && state.queues[&target].iter().any(|it| it.is_held_by(other))
-        };
-        let turns = Set::from_iter(asked.map(|it| it.0).filter(has));
-        state.release(other.transaction, ALL_STEPS, |target, _| !turns.contains(&target));
     }
 
     /// Takes what the shard's last owner had granted.
@@ -480,10 +427,7 @@ impl Holder {
 
     /// Gives up what it has asked for at these steps.
     pub fn release(&self, steps: Range<usize>, is_kept: impl Fn(Target) -> bool) {
-        self.locks
-            .state
-            .lock()
-            .release(self.transaction, steps, |target, _| is_kept(target) || is_kept(twin(target)));
+        self.locks.state.lock().release(self.transaction, steps, |target, _| is_kept(target));
     }
 
     /// These steps have been rolled back.
@@ -518,7 +462,7 @@ impl Holder {
             }
         }
         state.release(self.transaction, steps, |target, step| {
-            stands(target) || stands(twin(target)) || given_back.contains(&(target, step))
+            stands(target) || given_back.contains(&(target, step))
         });
     }
 }

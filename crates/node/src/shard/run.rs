@@ -19,7 +19,7 @@ use values::{SqlError, SqlState};
 use super::{
     earlier::Earlier,
     lock_waits::LockWaits,
-    passing::{Obstacle, Passing, locking, may_pass_a_lock, taken_turn},
+    passing::{Obstacle, Passing, locking, may_pass_a_lock},
     pins::Pins,
     state::{Shard, Tenure, UnloggedUploads},
     streams::Ground,
@@ -422,13 +422,6 @@ impl Runner {
             }
             Ok(mut ran) => {
                 effort.passing.iter().for_each(|passing| passing.secure(shard, &ran.footprint));
-                if goal == Goal::Commit
-                    && ran.first_lock.is_none()
-                    && ran.image.is_some()
-                    && !ran.drawn.is_empty()
-                {
-                    ran.first_lock = taken_turn(shard, part, &ran.footprint, effort.passing.as_deref());
-                }
                 if let Some(first) = ran.first_lock.take_if(|_| !part.keeps_locks(goal)) {
                     // It has lost what it held here. To wait for that again would be out of its order, and could deadlock.
                     let holds_nothing = || shard.row_locks_of(part).is_none_or(|holder| holder.count() == 0);

@@ -188,11 +188,6 @@ impl Overlays {
         }
         if let Some(short) = ran.short {
             if let (Some(holder), Some(claim)) = (pin.locks, part.claim) {
-                // An heir of the last release would take a turn for a row's lock.
-                if short.shortage.draws() && pages::active_format() >= 13 {
-                    Box::pin(self.health.unless_canceled(cancel, self.take_turns(shard, part, &holder)))
-                        .await?;
-                }
                 self.pins.bequests.keep(shard, claim, holder);
             }
             // A `setval` is never undone, so its argument must come from a version that is confirmed.

@@ -1,6 +1,6 @@
 //! A sequence is drawn from, or set, only once the locks before that call are held.
 
-use futures::{future::join_all, join};
+use futures::future::join_all;
 
 use super::{Client, SECOND, behind, function, on_three_nodes, two_after};
 
@@ -142,126 +142,17 @@ fn setval_answers_what_it_has_set() {
     }
 }
 
-const ENTRIES: &str = "CREATE TABLE scratch (n int); CREATE TABLE entries (cents int, id serial)";
-const ADD: &str = "UPDATE balance SET cents = cents + 1";
-const ENTER: &str = "INSERT INTO entries SELECT cents FROM balance";
-const OUT_OF_ORDER: &str = "SELECT count(*) FILTER (WHERE cents < before) \
-    FROM (SELECT cents, lag(cents) OVER (ORDER BY id) before FROM entries) pairs";
-
-#[test]
-fn an_update_without_returning_puts_ids_in_order() {
-    let forms = [
-        format!("{ADD}; {ENTER}"),
-        format!("{ADD}; {ENTER}; UPDATE mill.public.balance SET cents = cents"),
-        format!("#; {ADD}; {ENTER} | COMMIT"),
-        format!("# | {ADD} | {ENTER} | COMMIT"),
-        format!("# | {ADD} | {ENTER} | ROLLBACK"),
-        format!("# | {ADD} | {ENTER}; COMMIT"),
-        format!("# | {ADD} | {ENTER} | {ADD}; {ENTER} | COMMIT"),
-        format!("# | {ADD} | SAVEPOINT s | {ENTER} | ROLLBACK TO s | {ENTER} | COMMIT"),
-        format!("# | SAVEPOINT s | {ADD} | {ENTER} | ROLLBACK TO s | {ADD} | {ENTER} | COMMIT"),
-        "# | SELECT deposit() | COMMIT".into(),
-    ];
-    let deposit =
-        function("deposit()", "void", &format!("{ADD}; {ENTER}; EXCEPTION WHEN check_violation THEN NULL"));
-    on_three_nodes(async |cluster| {
-        let (mut auditor, _) = two_after(cluster, &format!("{ENTRIES}; {deposit}")).await;
-        let work = async |number: usize| {
-            let mut client = Client::new(cluster, number).await;
-            for _ in 0..60 {
-                let form = &forms[cluster.dice.within(0..forms.len())];
-                let steps = form.replace('#', OPENINGS[cluster.dice.within(0..5)]);
-                for sql in steps.split('|') {
-                    client.0.query(sql).await.unwrap_or_else(|failure| panic!("{sql} of {steps}: {failure}"));
-                }
-            }
-        };
-        join_all((0..8).map(work)).await;
-        assert_eq!(auditor.say(OUT_OF_ORDER).await, "0");
-    });
-}
-
-/// The first stays open throughout, as in a program that waits for its own second connection.
-#[test]
-fn a_wait_for_a_turn_never_fails() {
-    let deposit = format!("{ADD}; {ENTER}");
-    for (open, sql, most_seconds) in [
-        (ADD, deposit.clone(), 1),
-        (&deposit, ADD.into(), 1),
-        (&deposit, ENTER.into(), 1),
-        (&deposit, format!("SET lock_timeout = 50; {deposit}"), 6),
-        (&deposit, format!("SET statement_timeout = 1000; {deposit}"), 1),
-        (&deposit, deposit.clone(), 6),
-    ] {
-        on_three_nodes(async |cluster| {
-            let (mut first, mut second) = two_after(cluster, ENTRIES).await;
-            for opening in ["SELECT", "BEGIN"] {
-                assert_eq!(first.say(&format!("BEGIN; {open}")).await, "");
-                let began = cluster.world.now();
-                for sql in [opening, &sql, "COMMIT"] {
-                    assert_eq!(second.say(sql).await, "", "{opening}; {sql}");
-                }
-                assert!(cluster.world.now() - began < most_seconds * SECOND, "{opening}; {sql}");
-                assert_eq!(first.say("COMMIT").await, "");
-            }
-        });
-    }
-}
-
-#[test]
-fn turns_deadlock_nobody() {
-    let here = format!("{ADD}; {ENTER}");
-    let there = here.replace("balance", "mill.public.balance").replace("entries", "mill.public.entries");
-    for there in [&there, "SELECT FROM mill.public.balance FOR UPDATE", "SELECT pg_advisory_xact_lock(1)"] {
-        on_three_nodes(async |cluster| {
-            let set_up = format!("{ENTRIES}; CREATE TABLE mill.public.entries (cents int, id serial)");
-            let (mut first, mut second) = two_after(cluster, &set_up).await;
-            first.say(&format!("BEGIN; {here}")).await;
-            second.say(&format!("BEGIN; {there}")).await;
-            let finish = async |client: &mut Client, sql| client.say(sql).await + &client.say("COMMIT").await;
-            let began = cluster.world.now();
-            let told = join!(finish(&mut first, there), finish(&mut second, &here));
-            assert_eq!(<[_; 2]>::from(told), ["", ""], "{there}");
-            assert!(cluster.world.now() - began < 2 * SECOND, "{there}");
-        });
-    }
-}
-
-#[test]
-fn a_turn_is_passed_on_without_waiting_for_the_bucket() {
-    on_three_nodes(async |cluster| {
-        let ((mut auditor, _), end) = (two_after(cluster, ENTRIES).await, cluster.world.now() + 5 * SECOND);
-        let work = async |number: usize| {
-            let (mut client, mut commits) = (Client::new(cluster, number).await, 0);
-            loop {
-                for sql in ["BEGIN", ADD, ENTER, "COMMIT"] {
-                    assert_eq!(client.say(sql).await, "");
-                }
-                if cluster.world.now() > end {
-                    break commits;
-                }
-                commits += 1;
-            }
-        };
-        let rate = join_all((0..32).map(work)).await.iter().sum::<u32>() / 5;
-        println!("{rate} commits a second");
-        assert!(rate >= 20);
-        assert_eq!(auditor.say(OUT_OF_ORDER).await, "0");
-    });
-}
-
 #[test]
 #[should_panic(expected = "the last entry has an old balance")]
-fn known_bug_a_slow_transaction_loses_its_turn_for_ids() {
+fn known_bug_an_update_without_returning_puts_no_ids_in_order() {
     on_three_nodes(async |cluster| {
-        let (mut first, mut second) = two_after(cluster, ENTRIES).await;
-        let deposit = format!("{ADD}; {ENTER}");
-        first.say(&format!("BEGIN; {deposit}")).await;
-        join!(second.say(&deposit), async {
-            cluster.sleep(7 * SECOND).await;
-            first.say("COMMIT").await
-        });
-        assert_eq!(first.say(OUT_OF_ORDER).await, "0", "the last entry has an old balance");
+        let (mut first, mut second) = two_after(cluster, "CREATE TABLE entries (cents int, id serial)").await;
+        let deposit =
+            "BEGIN; UPDATE balance SET cents = cents + 1; INSERT INTO entries SELECT cents FROM balance";
+        first.say(deposit).await;
+        behind(cluster, (&mut second, &format!("{deposit}; COMMIT")), (&mut first, "COMMIT")).await;
+        let last = first.say("SELECT cents FROM entries ORDER BY id DESC LIMIT 1").await;
+        assert_eq!(last, first.say("TABLE balance").await, "the last entry has an old balance");
     });
 }
 

@@ -170,24 +170,6 @@ impl Overlays {
         Ok(newer.map_or(Taken::All, Taken::Outdated))
     }
 
-    /// For a step that has its locks, and is about to be given values from a sequence.
-    pub(super) async fn take_turns(
-        &self,
-        shard: &Shard,
-        part: &Part,
-        holder: &Holder,
-    ) -> Result<(), Refusal> {
-        let mut attempt = Attempt(Some(holder), part.course.steps, Set::default());
-        for (turn, step) in holder.turns_due() {
-            if let Asked::Queued(granted) = holder.ask(claimant(part, Goal::Pin), &turn, step) {
-                self.runner.lock_waits.wait_for_turn(shard, part, holder, turn.target, &granted).await?;
-            }
-        }
-        holder.has_turns_before.store(part.course.steps, SeqCst);
-        attempt.0 = None;
-        Ok(())
-    }
-
     /// Has a joint snapshot taken again, once the next is sure to hold the tip.
     pub(super) async fn outdate(&self, shard: &Shard) -> Result<Refusal, Refusal> {
         let in_effect = self.joint_snapshots.await_effect(shard, shard.tip(self.host.now())?);
