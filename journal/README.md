@@ -216,6 +216,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
 | sessions | [An advisory key cannot be taken in both ways](bug-an-advisory-key-is-taken-in-two-ways.md) | open |
 | sessions | [Debezium's incremental snapshot ends with its connection](bug-debeziums-snapshot-ends-with-its-connection.md) | open |
+| sessions | [`RETURNING` takes no lock before a COMMIT that is never reached](bug-returning-takes-no-lock-before-an-unreached-commit.md) | open |
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
 
@@ -227,6 +228,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A voter that had lost the bucket stalled bystanders twice](bug-a-cut-off-voter-was-waited-for-twice.md) | fixed |
 | committing | [Clients that waited for a damaged decision heard only "run it again"](bug-a-damaged-decision-is-not-named.md) | fixed |
 | committing | [A deadlock without a visible cycle](bug-a-deadlock-without-a-visible-cycle.md) | fixed |
+| committing | [A deferred trigger's draw was given again](bug-a-deferred-triggers-draw-was-lost.md) | fixed |
 | committing | [A job that failed could never be recorded](bug-a-failed-job-could-not-be-recorded.md) | fixed |
 | committing | [A lock can be granted on a snapshot from before its last holder](bug-a-lock-is-granted-on-an-old-snapshot.md) | fixed |
 | committing | [A live transaction lost its locks after ten minutes](bug-a-lock-lapsed-after-ten-minutes.md) | fixed |
@@ -526,6 +528,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A stream failed if it read on during a takeover](bug-a-stream-failed-during-a-takeover.md) | fixed |
 | sessions | [A query committed its first part, and then reported a syntax error](bug-a-syntax-error-came-after-a-commit.md) | fixed |
 | sessions | [A wait for an advisory lock never ended after its node was replaced](bug-a-wait-for-an-advisory-lock-never-ended.md) | fixed |
+| sessions | [An id from before a question was given again](bug-an-id-before-a-question-was-given-again.md) | fixed |
 | sessions | [An application's setting is NULL once it is undone](bug-an-undone-setting-was-null.md) | fixed |
 | sessions | [The answers of a first run came with 40003](bug-answers-of-a-first-run-came-with-40003.md) | fixed |
 | sessions | [Deferred triggers and resumed procedures saw an earlier session](bug-commit-fired-triggers-in-a-stale-session.md) | fixed |

@@ -352,14 +352,19 @@ impl<B: Backend> Session<'_, B> {
             }
             _ => {}
         }
-        // What they drew from sequences will be drawn again. Only a run that has kept nothing may be taken back like this.
-        if self.block.interactive.is_none()
-            && outcome.error.as_ref().and_then(Question::in_error).is_some()
+        if self.block.interactive.is_none() {
+            self.withhold_before_question(&mut outcome);
+        }
+        self.take_outcome(outcome)
+    }
+
+    /// What those statements drew from sequences will be drawn again. Only a run that has kept nothing may be taken back like this.
+    fn withhold_before_question(&self, outcome: &mut Outcome) {
+        if outcome.error.as_ref().and_then(Question::in_error).is_some()
             && outcome.answers.len() < self.pending.len()
         {
             outcome.answers.clear();
         }
-        self.take_outcome(outcome)
     }
 
     /// Sends a transaction again for as long as it fails at a definition in stored code that the audit log has yet to hear of.
@@ -456,7 +461,7 @@ impl<B: Backend> Session<'_, B> {
         let transaction = self.block.interactive.take().expect("something has run");
         let watermark =
             self.block.watermark.take().filter(|_| statements.is_empty() && !self.block.may_have_deferred);
-        let outcome = match (self.check_not_launched(), watermark) {
+        let mut outcome = match (self.check_not_launched(), watermark) {
             (Ok(()), None) => {
                 let commit = pin!(transaction.commit(statements, &self.cancel));
                 self.watch.limit(time.limit(), &self.cancel, commit).await
@@ -467,6 +472,7 @@ impl<B: Backend> Session<'_, B> {
             }
             (Err(error), _) => Outcome { answers: Vec::new(), error: Some(error) },
         };
+        self.withhold_before_question(&mut outcome);
         if outcome.answers.is_empty() && outcome.error.as_ref().is_some_and(may_have_committed) {
             self.take_back_drafts();
         }

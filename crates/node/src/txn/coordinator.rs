@@ -294,17 +294,16 @@ impl Coordinator {
 }
 
 /// Notes how far each part got before the first error in the client's order. Each has run all that it could, but
-/// a `setval` that comes after that error must have no effect.
+/// a `setval` that comes after that error must have no effect. If no statement has failed, deferred triggers were reached too.
 fn count_reached(plan: &Plan, held: &mut [Locked]) {
     let (mut answered, mut reached) = (vec![0; plan.parts.len()], vec![0; plan.parts.len()]);
     held.iter().for_each(|locked| answered[locked.part] = locked.results.answers.len());
     for &part in &plan.order {
         reached[part] += 1;
         if reached[part] > answered[part] {
-            break;
+            return held.iter_mut().for_each(|locked| locked.reached = reached[locked.part]);
         }
     }
-    held.iter_mut().for_each(|locked| locked.reached = reached[locked.part]);
 }
 
 /// The answers up to the first error in the client's order. A retried payment must hear

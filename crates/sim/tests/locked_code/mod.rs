@@ -2,6 +2,7 @@
 
 mod claims;
 mod cycles;
+mod failed_commits;
 mod leavers;
 mod sequences;
 mod slow_writers;
