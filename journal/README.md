@@ -215,6 +215,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [Two merchants' oids can overlap](bug-small-differences-that-give-no-error.md) | open |
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
 | sessions | [An advisory key cannot be taken in both ways](bug-an-advisory-key-is-taken-in-two-ways.md) | open |
+| sessions | [Debezium's incremental snapshot skipped a busy table](bug-debezium-skipped-a-busy-table.md) | open |
 | sessions | [Debezium's incremental snapshot ends with its connection](bug-debeziums-snapshot-ends-with-its-connection.md) | open |
 | sessions | [`RETURNING` takes no lock before a COMMIT that is never reached](bug-returning-takes-no-lock-before-an-unreached-commit.md) | open |
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
@@ -536,7 +537,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [COPY passed over a header without reading it](bug-copy-passed-over-a-header-unread.md) | fixed |
 | sessions | [`currval` was stale after a failed COMMIT](bug-currval-was-stale-after-a-failed-commit.md) | fixed |
 | sessions | [One merchant's cursors filled the cache's disk](bug-cursors-filled-the-cache-disk.md) | fixed |
-| sessions | [Debezium's incremental snapshot skipped a busy table](bug-debezium-skipped-a-busy-table.md) | fixed |
 | sessions | [Debezium's incremental snapshot ends at a failover](bug-debeziums-snapshot-ends-at-a-failover.md) | fixed |
 | sessions | [Deferred triggers warned nobody](bug-deferred-triggers-warned-nobody.md) | fixed |
 | sessions | [An error followed ParseComplete and BindComplete](bug-error-followed-bind-complete.md) | fixed |

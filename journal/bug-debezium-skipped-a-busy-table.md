@@ -1,6 +1,6 @@
 # Debezium's incremental snapshot skipped a busy table
 
-Kind: bug. Area: sessions. Status: fixed.
+Kind: bug. Area: sessions. Status: open.
 
 Found by an independent test of the connectors, run by a model.
 
@@ -30,4 +30,4 @@ Let T read a chunk, and let its client then pause. W changes a row of that chunk
 | Commit T after W | T read what W overwrote, so it is before W. Whoever saw W without T puts it after. That is a cycle |
 
 The argument does not depend on how T is recognised, and its statements are those of any program that reads and then inserts. So only the last is left, and it must be confined to a client that is known to want it.
-What commits is two serializable transactions: the reads, and a write of one row that holds nothing of them.
+What commits is two serializable transactions: the reads, and a write of one row that holds nothing of them. That stays open, and its test is `known_bug_debeziums_closing_watermark_is_not_serializable`.

@@ -53,6 +53,23 @@ fn only_debeziums_watermark_commits_after_its_chunk_has_changed() {
     });
 }
 
+/// Each of two transactions misses the other's write, so at most one may commit.
+#[test]
+#[should_panic(expected = "no serial order has both")]
+fn known_bug_debeziums_closing_watermark_is_not_serializable() {
+    on_one_node(100 * SECOND, async |cluster| {
+        let mut client = cluster.log_in_to(0, "shop").await.unwrap();
+        let signal = |edge| format!("INSERT INTO signals VALUES ('7-{edge}', 'snapshot-window-{edge}')");
+        let table = "CREATE TABLE signals (id text, kind text)";
+        for sql in [table, NAME, "BEGIN", &signal("open"), "COMMIT", "BEGIN; TABLE balance"] {
+            client.query(sql).await.unwrap();
+        }
+        assert_eq!(ask(cluster, "INSERT INTO shop.balance SELECT count(*) FROM shop.signals").await, "");
+        client.query(&signal("close")).await.unwrap();
+        assert!(client.query("COMMIT").await.is_err(), "no serial order has both");
+    });
+}
+
 #[test]
 fn debeziums_chunk_outlasts_its_owner() {
     on_the_first_of(2, 100 * SECOND, async |cluster| {
