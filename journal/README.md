@@ -664,6 +664,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | testing | [Two checks of rights had grown weaker](bug-two-checks-of-rights-had-grown-weaker.md) | fixed |
 | testing | [Two fixes hid two deliberate mistakes](bug-two-fixes-hid-two-mistakes.md) | fixed |
 | testing | [Two tests failed on the fixed build for mistakes of their own](bug-two-tests-misjudged-the-fixes.md) | fixed |
+| release | [Two releases had one version](bug-two-releases-had-one-version.md) | fixed |
 
 ## Checks and measurements
 

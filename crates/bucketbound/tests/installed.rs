@@ -26,6 +26,14 @@ fn the_version_gives_the_commit_and_the_formats() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn the_version_is_the_newest_in_the_changelog() -> Result<()> {
+    let said = String::from_utf8(Command::new(binary()).arg("--version").output()?.stdout)?;
+    let newest = include_str!("../../../CHANGELOG.md").lines().find_map(|line| line.strip_prefix("## "));
+    assert_eq!(said.split_whitespace().nth(1), newest);
+    Ok(())
+}
+
 /// SQLite compares these 200 GB within one row, where only our own `memcmp` can stop it.
 #[tokio::test]
 async fn a_row_of_long_comparisons_stops_when_its_time_is_up() -> Result<()> {
