@@ -83,11 +83,13 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
+/// For this long, the machine at a connection's other end may answer nothing.
+pub const LONGEST_SILENCE: Duration = Duration::from_secs(120);
+
 /// For a connection with a client or a peer. If the machine at the other end vanishes, nothing else would ever end
 /// an idle one, and its session would keep its locks. Its kernel answers the probes, so a paused process is safe.
 pub fn set_options(stream: &TcpStream) -> io::Result<()> {
-    let probes =
-        TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10));
+    let probes = TcpKeepalive::new().with_time(LONGEST_SILENCE / 2).with_interval(LONGEST_SILENCE / 12);
     SockRef::from(stream).set_tcp_keepalive(&probes.with_retries(6))?;
     stream.set_nodelay(true)
 }

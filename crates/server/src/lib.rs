@@ -4,6 +4,9 @@
 //! and a node's duties are compiled here, in the one unit that the recorded profile needs. The command line can then be
 //! compiled in many units at once. journal/a-shorter-build.md has the times.
 
+#[cfg(target_os = "linux")]
+mod watched;
+
 use std::{sync::Arc, time::Duration};
 
 use bucket::Bucket;
@@ -31,6 +34,8 @@ pub fn accept<'a>(node: &'a Arc<Node>, clients: &'a TcpListener) -> BoxFuture<'a
             match clients.accept().await {
                 Ok((stream, address)) => {
                     let _ = host::set_options(&stream);
+                    #[cfg(target_os = "linux")]
+                    let stream = watched::Watched::new(stream, host::LONGEST_SILENCE);
                     node.welcome(stream, address).await;
                 }
                 Err(error) => {
