@@ -72,6 +72,16 @@ bucketbound scale restart --nodes 25 --merchants 20000 --size 5GB --rate 15000 -
 **So `twice` kept the 30 s, and `slow` is no better than the last release,** which stores each batch only once. The spares' gain has shown only in the simulator.
 There the round follows one on a full link, where few spares may have been stored. We did not count them. Two runs also had hundreds or thousands of retries a second as they ended, which the last release's did not.
 
-**The cost** is one more PUT for each compaction of a busy log, about twice the uploads of segments, and their compression. No commit waits for any of it.
+At the full size, `scale restart --rounds twice --warm-up 130s --round-limit 110s` then ran three times on each build, alternately and in the same way. Nothing was given up, no node was fenced, and every audit passed.
+
+| | a3d88760 | bf7107f3 |
+|---|---|---|
+| All had answered (s) | 16.7, 16.4, 16.0 | 15.5, 16.2, 16.0 |
+| Longest outage (s) | 19.1, 19.1, 19.2 | 19.2, 22.8, 19.4 |
+| Caught up (s) | 80, 77, 79 | 93, 91, 85 |
+
+**Both builds keep the 30 s there, so these runs show no gain,** and the load catches up 15% later. The [run that took 36 s](runs-at-scale.md#restarting-every-node) came straight after another restart, as the expected failure's does. Neither that order nor `slow` was run again at this size.
+
+**The cost** of the spares is one more PUT for each compaction of a busy log, about twice the uploads of segments, and their compression. No commit waits for any of it.
 
 **The tests** are `takeovers_read_a_spare_in_place_of_a_slow_segment`, `a_spare_is_deleted_with_its_segment` and `only_a_long_tail_is_divided`. In a fifth of the storms, every segment has a spare.
