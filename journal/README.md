@@ -215,6 +215,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [Two merchants' oids can overlap](bug-small-differences-that-give-no-error.md) | open |
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
 | sessions | [A vanished client kept its locks for a quarter of an hour](bug-a-vanished-client-kept-its-locks.md) | open |
+| sessions | [A table is redefined under its session's cursor](bug-a-table-is-redefined-under-a-cursor.md) | open |
 | sessions | [An advisory key cannot be taken in both ways](bug-an-advisory-key-is-taken-in-two-ways.md) | open |
 | sessions | [Debezium's incremental snapshot skipped a busy table](bug-debezium-skipped-a-busy-table.md) | open |
 | sessions | [Debezium's incremental snapshot ends with its connection](bug-debeziums-snapshot-ends-with-its-connection.md) | open |
@@ -552,6 +553,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [Reruns on a busy database wait over 10 s for an answer](bug-reruns-queue-for-ten-seconds.md) | fixed |
 | sessions | [`RESET ROLE` came too late for a deferred trigger](bug-reset-role-came-too-late-for-a-deferred-trigger.md) | fixed |
 | sessions | [RETURNING locks nothing before an advisory lock in a first query](bug-returning-in-a-first-query-locks-nothing.md) | fixed |
+| sessions | [`RETURNING` took no lock after COMMIT AND CHAIN](bug-returning-took-no-lock-after-a-chain.md) | fixed |
 | sessions | [ROLLBACK TO dropped writes from before its savepoint](bug-rollback-to-dropped-earlier-writes.md) | fixed |
 | sessions | [The end of a session dropped a lasting schema](bug-session-drops-another-schema.md) | fixed |
 | sessions | [SKIP LOCKED gave two workers the same job](bug-skip-locked-gave-two-workers-one-job.md) | fixed |

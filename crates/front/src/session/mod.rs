@@ -412,6 +412,7 @@ impl<'a, B: Backend> Session<'a, B> {
                         None => self.handle(frame, Frame::first(&input[self.position.next..])).await,
                     }
                 }
+                None if self.must_run_again_with_locks() => self.run_again_with_locks().boxed().await,
                 None if self.pending.is_empty() => return self.position.next,
                 None => {
                     self.end_checkpoint();

@@ -6,11 +6,13 @@
 //!
 //! Nothing can be done twice that way. A conflict says for certain that nothing was committed. A checkpoint ends with any
 //! other end of its transaction, and when replies leave. It is spent by whatever would be done twice, such as a signal.
+//!
+//! It also goes back if a transaction only [seemed whole](super::lookahead), to lock the rows that its client is to hear of.
 
 use std::time::Duration;
 
 use host::Instant;
-use values::SqlError;
+use values::{Result, SqlError};
 
 use super::{
     Position, SEND_BYTES, Session, advisory::Locks, oids::Origins, pending::sets_sequence, portal::Portals,
@@ -55,6 +57,10 @@ struct Runs {
     /// Another run would have to set the same value, which is unlikely after a conflict.
     has_set_sequence: bool,
     is_spent: bool,
+    /// A step may have returned rows that it changed and did not lock.
+    owes_locks: bool,
+    /// Its end has turned out not to be reached.
+    stays_open: bool,
 }
 
 impl<B: Backend> Session<'_, B> {
@@ -89,7 +95,9 @@ impl<B: Backend> Session<'_, B> {
 
     /// Whether no later checkpoint could take the place of this one.
     fn needs_checkpoint(&self) -> bool {
-        self.checkpoint.as_ref().is_some_and(|it| it.runs.conflicts > 0 || self.has_begun_to_run())
+        self.checkpoint
+            .as_ref()
+            .is_some_and(|it| it.runs.conflicts > 0 || it.runs.stays_open || self.has_begun_to_run())
     }
 
     pub(super) fn end_checkpoint(&mut self) {
@@ -133,6 +141,44 @@ impl<B: Backend> Session<'_, B> {
         }
     }
 
+    /// Says whether these steps lock the rows that they change.
+    pub(super) fn choose_locking(&mut self, statements: &mut [Routed]) {
+        let seems_whole = self.may_have_arrived_whole();
+        let whole = self.checkpoint.as_mut().filter(|it| seems_whole && !it.runs.stays_open);
+        statements.iter_mut().for_each(|routed| routed.terms.locks_changes = whole.is_none());
+        if let Some(Checkpoint { runs, .. }) = whole {
+            runs.owes_locks = runs.owes_locks || statements.iter().any(may_return_changed_rows);
+        }
+    }
+
+    pub(super) fn expect_no_end(&mut self) {
+        self.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.runs.stays_open = true);
+    }
+
+    /// Whether a transaction that is about to wait for its client lacks locks, and can run again to take them.
+    pub(super) fn must_run_again_with_locks(&self) -> bool {
+        let can_mend = |runs: &Runs| runs.owes_locks && !runs.is_spent && !runs.has_set_sequence;
+        self.checkpoint.as_ref().is_some_and(|it| can_mend(&it.runs))
+            && self.block.interactive.is_some()
+            && self.block.has_written
+            && self.copying.is_none()
+    }
+
+    pub(super) async fn run_again_with_locks(&mut self) -> Result<()> {
+        self.run_pending_in_passing().await?;
+        if self.must_run_again_with_locks()
+            && let Some(Checkpoint { runs, locks, .. }) = &mut self.checkpoint
+        {
+            (runs.owes_locks, runs.stays_open) = (false, true);
+            if self.locks.go_back_to(locks) {
+                self.go_back();
+                // To keep them while it waits for a row would take its locks out of order.
+                self.forget_unused_holds();
+            }
+        }
+        Ok(())
+    }
+
     /// Before the session itself does something that must not be done twice.
     pub(super) fn commit_to_this_run(&mut self) {
         self.move_checkpoint_on();
@@ -154,7 +200,15 @@ impl<B: Backend> Session<'_, B> {
         {
             return false;
         }
-        (runs.conflicts, checkpoint.revisions) = (runs.conflicts + 1, None);
+        runs.conflicts += 1;
+        self.go_back();
+        true
+    }
+
+    fn go_back(&mut self) {
+        let checkpoint = self.checkpoint.as_mut().expect("the session has a checkpoint");
+        let runs = &checkpoint.runs;
+        checkpoint.revisions = None;
         self.replies.split_off(checkpoint.replies.0);
         self.statements.go_back_to_checkpoint();
         (self.position, self.opens_block) = (checkpoint.position, checkpoint.opens_block);
@@ -163,6 +217,12 @@ impl<B: Backend> Session<'_, B> {
         (self.settings, self.told) = (checkpoint.settings.clone(), checkpoint.told.clone());
         (self.drew, self.origins) = (checkpoint.drew.clone(), checkpoint.origins.clone());
         (self.copying, self.outflow, self.skipping) = (None, None, false);
-        true
     }
+}
+
+/// By its own `RETURNING`, or by that of stored code.
+fn may_return_changed_rows(Routed { statement, .. }: &Routed) -> bool {
+    let mut stretches = statement.template.as_bytes().windows("returning".len());
+    matches!(statement.if_writes, sql::IfWrites::Ask)
+        || statement.may_write() && stretches.any(|it| it.eq_ignore_ascii_case(b"returning"))
 }

@@ -259,7 +259,7 @@ impl<B: Backend> Session<'_, B> {
 
     /// Runs the pending statements, or the first few of them, in the interactive transaction.
     async fn run_batch(&mut self, Batch { mut statements, time }: Batch, early_counts: bool) -> Outcome {
-        statements.iter_mut().for_each(|routed| routed.terms.locks_changes = !self.may_have_arrived_whole());
+        self.choose_locking(&mut statements);
         // Their answers come before the commit, and say what has to be audited.
         statements.iter_mut().for_each(|routed| routed.statement.is_unaudited = false);
         let used = statements.iter().map(|routed| &routed.database).chain(&self.block.least_patient);
@@ -408,6 +408,7 @@ impl<B: Backend> Session<'_, B> {
             batch.time.0 = batch.time.0.min(RERUN_AFTER_CANCEL);
         }
         self.renew_cancel();
+        self.expect_no_end();
         let Outcome { answers, error } = self.run_batch(batch, false).await;
         // The transaction arrived whole, so it must not hear of a conflict that only this second run met.
         let is_own = |error: &SqlError| ![SqlState::CANCELED, SqlState::RETRY].contains(&error.state);

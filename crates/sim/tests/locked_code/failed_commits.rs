@@ -1,6 +1,6 @@
 //! What is left when a COMMIT fails, or is never reached.
 
-use lab::client::Failure;
+use lab::client::{Failure, Statement, Style};
 
 use super::{behind, function, on_three_nodes, two_after};
 
@@ -37,16 +37,55 @@ fn no_id_is_told_that_a_question_takes_back() {
     });
 }
 
-#[test]
-#[should_panic(expected = "both were given the row")]
-fn known_bug_returning_takes_no_lock_before_an_unreached_commit() {
+const CLAIM: &str = "UPDATE balance SET cents = 0 WHERE cents > 0 RETURNING cents";
+
+fn claim_before_an_unreached_commit(claim: &str) {
     on_three_nodes(async |cluster| {
-        let (mut first, mut second) = two_after(cluster, "SELECT").await;
-        let claim = "UPDATE balance SET cents = 0 WHERE cents > 0 RETURNING cents";
+        let set_up =
+            format!("CREATE SEQUENCE ids; CREATE FUNCTION claim() RETURNS int LANGUAGE sql AS '{CLAIM}'");
+        let (mut first, mut second) = two_after(cluster, &set_up).await;
         let stopped = format!("BEGIN; {claim}; SAVEPOINT s; SELECT 1 / cents FROM balance; COMMIT");
         assert_eq!(first.say(&stopped).await, "22012");
         first.say("ROLLBACK TO s").await;
-        let told = behind(cluster, (&mut second, claim), (&mut first, "COMMIT")).await;
-        assert_eq!(told, ["", ""], "both were given the row");
+        let told = behind(cluster, (&mut second, CLAIM), (&mut first, "COMMIT")).await;
+        assert_eq!(told, ["", ""], "both were given the row: {claim}");
     });
+}
+
+#[test]
+fn returning_locks_its_row_before_an_unreached_commit() {
+    let skipping = "UPDATE balance SET cents = 0 \
+        WHERE cents = (SELECT cents FROM balance FOR UPDATE SKIP LOCKED) RETURNING cents";
+    for claim in [CLAIM, skipping, "SELECT claim()"] {
+        claim_before_an_unreached_commit(claim);
+    }
+}
+
+#[test]
+fn returning_locks_its_row_in_a_pipeline_that_only_seems_whole() {
+    let (key, long) = ("SELECT pg_advisory_xact_lock(1)", format!("SELECT 1 -- {}", "x".repeat(70_000)));
+    for (before, pipeline) in [
+        (&["BEGIN", "COMMIT AND CHAIN"][..], &[CLAIM, key][..]),
+        (&["SELECT 1"], &[CLAIM, key, "BEGIN"]),
+        (&["SELECT 1"], &["BEGIN", CLAIM, key, &long, "INSERT INTO noise VALUES (1)"]),
+    ] {
+        on_three_nodes(async |cluster| {
+            let (mut first, mut second) = two_after(cluster, "SELECT").await;
+            for request in [before, pipeline] {
+                let statements = Vec::from_iter(request.iter().copied().map(Statement::new));
+                let answers = first.0.send(Style::Pipeline, &statements).await.unwrap();
+                assert_eq!(answers.len(), request.len());
+            }
+            let told = behind(cluster, (&mut second, CLAIM), (&mut first, "COMMIT")).await;
+            assert_eq!(told, ["", ""], "both were given the row");
+            let inserts = pipeline.iter().filter(|it| it.starts_with("INSERT")).count();
+            assert_eq!(first.say("SELECT count(*) FROM noise").await, inserts.to_string());
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "both were given the row")]
+fn known_bug_returning_takes_no_lock_if_its_transaction_cannot_run_again() {
+    claim_before_an_unreached_commit(&format!("{CLAIM}; SELECT setval('ids', 5)"));
 }

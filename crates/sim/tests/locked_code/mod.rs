@@ -1015,3 +1015,21 @@ fn a_row_without_a_key_stays_locked_when_its_table_is_retyped() {
         );
     });
 }
+
+#[test]
+#[should_panic(expected = "it was not refused")]
+fn known_bug_a_table_is_redefined_under_its_sessions_cursor() {
+    on_three_nodes(async |cluster| {
+        let (mut client, _) = two_after(cluster, "INSERT INTO noise SELECT generate_series(1, 3000)").await;
+        let mut told = Vec::new();
+        for change in ["TRUNCATE noise", "DROP TABLE noise", "ALTER TABLE noise ALTER n TYPE bigint USING -n"]
+        {
+            client.say("BEGIN; DECLARE c CURSOR FOR SELECT lpad(n::text, 1000) FROM noise").await;
+            told.push(client.say(change).await);
+            client.say("MOVE 2999 IN c").await;
+            assert_eq!(client.say("FETCH ALL FROM c").await.trim(), "3000", "{change}");
+            client.say("ROLLBACK").await;
+        }
+        assert_eq!(told, ["55006"; 3], "it was not refused");
+    });
+}
