@@ -211,8 +211,11 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [The fleet's feed sent the last release's drop apart from its transaction](bug-the-feed-split-an-older-releases-drop.md) | open |
 | history | [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md) | open |
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
+| sql | [A function's cursor replaces an open one of its name](bug-a-functions-cursor-replaces-its-namesake.md) | open |
 | sql | [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md) | open |
+| sql | [A loop called its query's functions too early](bug-a-loop-called-its-functions-too-early.md) | open |
 | sql | [Two merchants' oids can overlap](bug-small-differences-that-give-no-error.md) | open |
+| sql | [The catalogs and grants are wrong in some details](bug-the-catalogs-and-grants-are-wrong-in-details.md) | open |
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
 | sessions | [A vanished client kept its locks for a quarter of an hour](bug-a-vanished-client-kept-its-locks.md) | open |
 | sessions | [A table is redefined under its session's cursor](bug-a-table-is-redefined-under-a-cursor.md) | open |
@@ -433,6 +436,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A lone COPY outgrew its spool](bug-a-lone-copy-outgrew-its-spool.md) | fixed |
 | sql | [A constant array of any length became a list](bug-a-long-constant-array-became-a-list.md) | fixed |
 | sql | [A concurrent index or a validation ended in doubt](bug-a-long-definition-ended-in-doubt.md) | fixed |
+| sql | [A member's trigger missed what a later part of its WITH inserted](bug-a-members-trigger-missed-a-later-insert.md) | fixed |
 | sql | [A name that the scanner missed was found in the wrong merchant](bug-a-missed-name-hit-another-merchant.md) | fixed |
 | sql | [`upper` and `ILIKE` on a `name` knew letters beyond ASCII](bug-a-name-knew-letters-beyond-ascii.md) | fixed |
 | sql | [A new generated column held wrong values](bug-a-new-generated-column-held-wrong-values.md) | fixed |
@@ -562,6 +566,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [UNLISTEN lost a session's own notifications](bug-unlisten-lost-a-sessions-own-notifications.md) | fixed |
 | sessions | [One merchant's unread feeds filled a node's memory](bug-unread-feeds-filled-a-nodes-memory.md) | fixed |
 | security | [A copy took a round trip for each role that its template names](bug-a-copy-took-a-round-trip-for-each-role.md) | fixed |
+| security | [A damaged database stopped every DROP ROLE](bug-a-damaged-database-stopped-every-drop-role.md) | fixed |
 | security | [A tenant that had given its memory back could still lose its sessions](bug-a-debtor-paid-twice.md) | fixed |
 | security | [A definer function used its caller's schema](bug-a-definer-used-its-callers-schema.md) | fixed |
 | security | [A definer function's cursor is read as its owner](bug-a-definers-cursor-is-read-as-its-owner.md) | fixed |

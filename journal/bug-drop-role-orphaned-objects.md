@@ -26,7 +26,7 @@ The row commits first and by itself, so a migration does not become a transactio
 A copy or a restore first asks its template which roles it names, and stores those mentions. That is one leased read, and a commit for each such role. A drop fails as soon as nine databases name the role, so it does not visit every copy of a template.
 
 Nothing was listed for an earlier release's definitions. The first `DROP ROLE` after the upgrade is finished surveys all databases, 128 at a time, and keeps its place in `pg_access.survey`.
-Until that has ended, a database that is out or damaged fails every `DROP ROLE`. One of 2,500 small databases took 2 s on two nodes. A new cluster needs no survey. Asking every database at each drop of an older role would have made each offboarding load the fleet.
+Until that has ended, a database that is out fails every `DROP ROLE`. One of 2,500 small databases took 2 s on two nodes. A new cluster needs no survey. Asking every database at each drop of an older role would have made each offboarding load the fleet.
 
 A grant does not lock its role. If the role is dropped before the grant commits, that is for nobody, as the manual says of a database that is passed over.
 

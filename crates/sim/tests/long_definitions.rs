@@ -24,6 +24,12 @@ fn define(definition: &str, kill_after: Option<Duration>) -> Duration {
             let answer = client.query(definition).await;
             took.set(cluster.world.now() - began);
             answer.unwrap_or_else(|failure| panic!("its owner died after {kill_after:?}: {failure}"));
+            if definition.contains("INDEX") {
+                let only_one = "SELECT 1 / (count(*) = 1)::int FROM pg_indexes WHERE schemaname = 'shop'";
+                while let Err(failure) = client.query(only_one).await {
+                    assert!(failure.to_string().contains("40001"), "{failure}");
+                }
+            }
         };
         let kill = async {
             cluster.sleep(kill_after.unwrap_or(20 * SECOND)).await;
@@ -45,6 +51,11 @@ fn outlasts_its_owner(definition: &str) {
 #[test]
 fn a_concurrent_index_outlasts_its_owner() {
     outlasts_its_owner("CREATE INDEX CONCURRENTLY by_a ON shop.t (a)");
+}
+
+#[test]
+fn an_index_without_a_name_outlasts_its_owner() {
+    outlasts_its_owner("CREATE INDEX CONCURRENTLY ON shop.t (a)");
 }
 
 #[test]

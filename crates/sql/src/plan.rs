@@ -184,6 +184,8 @@ pub struct LateRows {
     pub conditions: Vec<Scalar>,
     /// The tables that those and the outputs read. Calls may change any other once the query has ended.
     pub reads: Arc<[Id]>,
+    /// The query makes no VOLATILE call, and what follows it needs no snapshot, so other statements may come between rows.
+    pub may_wait: bool,
 }
 
 /// A SQLite statement. Its k-th parameter is bound to the k-th slot.

@@ -13,6 +13,7 @@ mod known;
 mod loads;
 mod locking;
 mod names;
+mod open_bugs;
 mod pair;
 mod partitions;
 mod pool;

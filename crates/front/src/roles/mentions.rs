@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use futures::{StreamExt, stream};
 use sql::Effect;
-use values::Result;
+use values::{Result, SqlState};
 
 use super::{ask_first, lenders, store};
 use crate::{Backend, Cancel, Reads, Routed, Terms, Transaction};
@@ -109,7 +109,11 @@ pub async fn survey(backend: &mut impl Backend, cancel: &Cancel) -> Result<()> {
             async move { named_in(&mut backend, &name, None, cancel).await.map(|roles| (name, roles)) }
         }));
         for found in stream::iter(asks).buffer_unordered(AT_ONCE).collect::<Vec<_>>().await {
-            let (database, roles) = found?;
+            let (database, roles) = match found {
+                // Waiting would not mend it, and a restore of it gets mentions of its own.
+                Err(error) if error.state == SqlState::CORRUPT => continue,
+                found => found?,
+            };
             writes.extend(roles.iter().flat_map(|role| adding(role, &database)));
         }
         store::ask(backend, writes).await?;

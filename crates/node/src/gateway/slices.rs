@@ -27,6 +27,8 @@ const PAUSE: Duration = Duration::from_millis(500);
 const LOADS_AT_ONCE: usize = 4;
 const LOAD_EVERY: Duration = Duration::from_millis(40);
 const REPORT_EVERY: Duration = Duration::from_secs(1);
+/// The first format in which a last slice may bring its index's name.
+const EXPECTS_NAME: u8 = 13;
 
 /// Migration tools hold an advisory lock, which every commit checks.
 pub fn go_in_slices(statements: &[Routed]) -> bool {
@@ -74,13 +76,19 @@ pub async fn define_in_slices(
     job.repeat(Slice::CatchUp).await?;
     job.on_snapshots(|snapshot| job.check(snapshot, &checked)).await?;
     // Whether a lost last slice has committed shows when it is sent again. If that fails, the doubt stays.
-    let mut doubt = None;
+    let (mut doubt, mut caught_up) = (None, None);
     loop {
         let finish = async {
             if doubt.is_none() {
-                job.repeat(Slice::CatchUp).await?;
+                caught_up = job.repeat(Slice::CatchUp).await?;
             }
-            job.send([&[job.slice(Slice::Finish)], &statements[1..]].concat()).await
+            let mut last = job.slice(Slice::Finish);
+            if let Some(answer) =
+                caught_up.as_ref().filter(|_| doubt.is_some() && bucket::format::active() >= EXPECTS_NAME)
+            {
+                last.statement.expect_name(answer);
+            }
+            job.send([&[last], &statements[1..]].concat()).await
         };
         match finish.await {
             Ok(finished) if headway(&finished) == Ok(Headway::Unfinished) => {}
@@ -118,9 +126,14 @@ impl<C: Committer> Job<'_, C> {
         routed
     }
 
-    async fn repeat(&self, slice: Slice) -> Result<(), Refusal> {
-        while headway(&self.send(vec![self.slice(slice)]).await?)? == Headway::Unfinished {}
-        Ok(())
+    /// Gives the last answer.
+    async fn repeat(&self, slice: Slice) -> Result<Option<Answer>, Refusal> {
+        loop {
+            let mut sent = self.send(vec![self.slice(slice)]).await?;
+            if headway(&sent)? != Headway::Unfinished {
+                return Ok(sent.answers.pop());
+            }
+        }
     }
 
     async fn send(&self, statements: Vec<Routed>) -> Result<Results, Refusal> {

@@ -437,7 +437,7 @@ impl<'a> Binder<'a> {
         }
         let (width, is_direct) = (query.outputs.len() - operands, query.is_direct());
         self.presented(&mut query.outputs[..width])?;
-        let early_reads = self.reads.len();
+        let (early_reads, early_calls) = (self.reads.len(), self.interpreted.len());
         self.finished_reads = if self.interpreted.is_empty() { early_reads } else { 0 };
         let seen = |(at, field): (usize, &Field)| match field.value.ty {
             ty if is_direct || ty == Type::Unknown => field.clone(),
@@ -466,6 +466,11 @@ impl<'a> Binder<'a> {
         })?;
         let types = query.outputs.iter().map(|field| field.value.ty).collect();
         let outputs = fields.iter().map(|field| field.value.clone().into_scalar()).collect();
+        let (early_calls, late_calls) = self.interpreted.split_at(early_calls);
+        let mut late_calls = late_calls.iter().filter_map(|&id| self.catalog.object(id)?.as_function());
+        let may_wait = (self.reads.len() == early_reads && late_calls.all(|it| it.volatility != 's'))
+            && (self.reads_afresh.is_empty() && !has_volatile(self.catalog, early_calls))
+            && !self.tries_advisory_lock;
         Ok((
             Step::Late(Late {
                 rows: (!is_direct).then(|| LateRows {
@@ -473,6 +478,7 @@ impl<'a> Binder<'a> {
                     types,
                     conditions,
                     reads: self.reads[early_reads..].into(),
+                    may_wait,
                 }),
                 outputs,
             }),

@@ -9,6 +9,7 @@ use super::{
     tree::{IndexKey, Indexed, NewIndex},
 };
 use crate::{
+    Answer, Command, Object, Slice,
     bind::{Place, Typed},
     catalog::{Id, Index, IndexKind, Key, Method, Table, Term},
     sqlite::layout,
@@ -52,13 +53,14 @@ impl Definer<'_> {
         let mut index = Index { nulls_are_equal: *nulls_are_equal, ..self.index_of(table, kind, indexed)? };
         self.check_nothing_pending(table.id, "CREATE INDEX")?;
         // The last slice is sent again if its answer is lost.
+        let slice = self.slice.and_then(crate::Statement::slice).map(|(slice, _)| slice);
+        let expected = name.as_deref().map(str::as_bytes).or_else(|| self.slice?.expected_name());
         let is_it = |other: &Index| {
             let bare = Index { id: 0, name: String::new(), ..other.clone() };
-            name.as_ref() == Some(&other.name) && postcard::to_stdvec(&bare) == postcard::to_stdvec(&index)
+            expected == Some(other.name.as_bytes())
+                && postcard::to_stdvec(&bare) == postcard::to_stdvec(&index)
         };
-        if matches!(self.slice.and_then(crate::Statement::slice), Some((crate::Slice::Finish, _)))
-            && table.indexes.iter().any(is_it)
-        {
+        if slice == Some(Slice::Finish) && table.indexes.iter().any(is_it) {
             return Ok(());
         }
         let name = name.clone().unwrap_or_else(|| {
@@ -78,6 +80,11 @@ impl Definer<'_> {
             &index,
             self.index_definition(own, &index, 0)?.filter(|_| !index.is_probed()),
         )? {
+            if slice == Some(Slice::CatchUp) {
+                let answer =
+                    Answer::one_row(Command::Create(Object::Index), [].into(), &[Some(index.name.into())]);
+                self.of_slice.set(Some(Answer { count: self.headway.get() as u64, ..answer }));
+            }
             return Ok(());
         }
         if !method.is_built() {

@@ -82,7 +82,7 @@ pub struct Definer<'a> {
     pub notice: Option<SqlError>,
     /// Its statement, if that is a slice.
     slice: Option<&'a crate::Statement>,
-    sorted: Cell<Option<Answer>>,
+    of_slice: Cell<Option<Answer>>,
     headway: Cell<Headway>,
     /// The statement says ONLY, and so leaves a table's partitions alone.
     is_only: bool,
@@ -105,7 +105,7 @@ pub fn carry_out(
         _ => {
             let answer =
                 definer.define(definition).map_err(|error| permit::of_change(error, plan.command))?;
-            (answer.or(definer.sorted.take()), definer.headway.get())
+            (answer.or(definer.of_slice.take()), definer.headway.get())
         }
     };
     let mut answer = answer.unwrap_or(Answer::counted(plan.command, headway as u64));
@@ -150,7 +150,7 @@ impl<'a> Definer<'a> {
             is_only: false,
             notice: None,
             slice: None,
-            sorted: Cell::default(),
+            of_slice: Cell::default(),
             headway: Cell::new(Headway::Done),
         }
     }

@@ -39,7 +39,7 @@ use crate::{
     Answer, Format, Formats, Piece, Statement,
     folding::{self, Fold},
     oids,
-    plan::{Direct, Member, Plan, Scalar, Slot, Sql, Step},
+    plan::{Direct, LateRows, Member, Plan, Scalar, Slot, Sql, Step},
     schema::Schema,
     sequence::Counters,
     sqlite::{
@@ -173,6 +173,16 @@ impl<'a> Runner<'a> {
         Ok(row)
     }
 
+    /// The outputs for one of these rows, if it passes their conditions.
+    pub fn finish(self, from: &LateRows, outputs: &[Scalar], row: &'a [Value]) -> Result<Option<Row>> {
+        for condition in &from.conditions {
+            if self.value(condition, Inputs::of(row))? != Value::Bool(true) {
+                return Ok(None);
+            }
+        }
+        self.values(outputs, Inputs::of(row)).map(Some)
+    }
+
     /// A row of INSERT's VALUES. PostgreSQL works out its constants before it draws from any sequence, so a
     /// value that does not fit its column leaves no gap among the ids.
     fn new_row(self, scalars: &[Scalar], order: Option<&[usize]>) -> Result<Row> {
@@ -249,6 +259,9 @@ pub struct Collected {
     most: usize,
     /// Whether a query stops once it has so many. A write never stops.
     stops: bool,
+    /// Whether the rows may be left without their [late outputs](crate::plan::Late), and whether they have been.
+    may_wait: bool,
+    pub are_unfinished: bool,
 }
 
 impl Collected {
@@ -261,11 +274,19 @@ impl Collected {
     }
 
     pub fn first_of_all(most: usize) -> Self {
-        Self { rows: Vec::new(), most, stops: false }
+        Self { rows: Vec::new(), most, ..Self::default() }
     }
 
     pub fn all() -> Self {
         Self::first_of_all(usize::MAX)
+    }
+
+    pub fn for_loop() -> Self {
+        Self { may_wait: true, ..Self::all() }
+    }
+
+    pub fn finished(self) -> Self {
+        Self { may_wait: false, ..self }
     }
 
     pub fn stops_early(&self) -> bool {
@@ -481,6 +502,7 @@ pub fn steps(
         if *needed {
             let count = changer.step(step, &mut Output::Shelf(types, &mut handles), Some(&mut changes))?;
             changer.parts.may_take_turns |= is_write && count > 1;
+            changer.end_part(plan, step, count)?;
         } else if is_write {
             unread.push(member);
         }
@@ -494,6 +516,9 @@ pub fn steps(
     };
     changer.cutter = crate::window::Cutter::new(plan, statement).map(Box::new);
     let (count, cutter) = (changer.step(last, &mut output, later)?, changer.cutter.take());
+    if !members.is_empty() {
+        changer.end_part(plan, last, count)?;
+    }
     for Member { step, types, .. } in unread.into_iter().rev() {
         changer.step(step, &mut Output::Shelf(types, &mut Vec::new()), Some(&mut changes))?;
     }

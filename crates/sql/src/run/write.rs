@@ -15,7 +15,9 @@ use super::{
     trigger::AROUND_ROW,
 };
 use crate::{
-    plan::{Late, LateRows, NewRows, OnConflict, Scalar, Step, Then, Unique, When, Write, WriteKind, Writer},
+    plan::{
+        Late, LateRows, NewRows, OnConflict, Plan, Scalar, Step, Then, Unique, When, Write, WriteKind, Writer,
+    },
     sqlite::{names, read},
     stored::{self, Stage},
     syntax::refuse,
@@ -160,6 +162,19 @@ impl Changer<'_> {
         Ok(count)
     }
 
+    /// Follows one of a statement's several parts. Whether an UPDATE or a DELETE takes turns with a member is up to the plan.
+    pub(super) fn end_part(&self, plan: &Plan, step: &Step, count: u64) -> Result<()> {
+        if let Step::Write(write) = step
+            && matches!(write.kind, WriteKind::Insert(..))
+            && count > u64::from(plan.combines_rows)
+        {
+            self.with_overlap(|overlap| overlap.check_insert(write.table.id, &self.schema.catalog))
+                .transpose()?;
+        }
+        self.with_overlap(|overlap| overlap.end_member(count > 1 && matches!(step, Step::Write(_))));
+        Ok(())
+    }
+
     fn late(&self, from: &LateRows, outputs: &[Scalar], output: &mut Output) -> Result<u64> {
         let (runner, mut rows, mut count) = (self.runner, Vec::new(), 0);
         self.enter_stage(Stage::Gathering(0));
@@ -168,19 +183,21 @@ impl Changer<'_> {
             self.enter_stage(Stage::Gathering(rows.len()));
             Ok(ControlFlow::Continue(()))
         })?;
+        if let Output::Collected(_, own) = output
+            && (own.may_wait && from.may_wait)
+        {
+            (own.rows, own.are_unfinished) = (std::mem::take(&mut rows), true);
+        }
         self.with_overlap(|overlap| overlap.innermost().reading = from.reads.clone());
-        'rows: for (at, row) in rows.iter().enumerate() {
+        for (at, row) in rows.iter().enumerate() {
             if output.is_full() {
                 break;
             }
             self.enter_stage(Stage::Acting { row: at, of: rows.len() });
-            for condition in &from.conditions {
-                if runner.value(condition, Inputs::of(row))? != Value::Bool(true) {
-                    continue 'rows;
-                }
+            if let Some(row) = runner.finish(from, outputs, row)? {
+                output.push(runner.connection, &row)?;
+                count += 1;
             }
-            output.push(runner.connection, &runner.values(outputs, Inputs::of(row))?)?;
-            count += 1;
         }
         self.enter_stage(Stage::InTurn);
         Ok(count)

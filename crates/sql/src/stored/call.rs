@@ -51,7 +51,7 @@ pub fn within(
     running.is_block = plan.command == Command::Do;
     running.is_in_block = matches!(statement.steering, Steering::InBlock);
     if matches!(plan.command, Command::Call | Command::Do) {
-        running.steering = statement.steering.clone();
+        (running.steering, running.is_atomic) = (statement.steering.clone(), running.is_in_block);
     }
     running.overlap.begin(nested::open(plan, &running.schema, true));
     let zone = {
@@ -344,6 +344,7 @@ impl<'a> Frame<'a> {
 
     pub(super) fn run_to_pause(&mut self) -> Result<Flow<'a>> {
         let compiled = self.compiled;
+        self.is_atomic = !compiled.may_end_transactions || self.connection.context().running().is_atomic;
         let may_just_end = !compiled.outputs.is_empty()
             || matches!(compiled.result, Datum::Scalar(own, _) if own.ty == Type::Void);
         let done = self.block(&compiled.program.body).and_then(|flow| match flow {

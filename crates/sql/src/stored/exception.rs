@@ -109,7 +109,9 @@ impl<'a> Frame<'a> {
         }
         let connection = self.connection;
         let mut subtransaction = Subtransaction::begin(connection);
+        let was_guarded = std::mem::replace(&mut self.is_guarded, true);
         let done = self.statements(&block.body);
+        self.is_guarded = was_guarded;
         let mut context = connection.context();
         subtransaction.end(context.running());
         let done =

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     Command,
-    plan::{Late, Scalar, Step, Work},
+    plan::{Calls, Late, Scalar, Step, Work},
     run::{Collected, Inputs, Row, Runner},
     scan::Placement,
     sqlite::Connection,
@@ -34,6 +34,10 @@ pub struct Frame<'a> {
     pub returned: Vec<Datum>,
     /// Set if it may pause.
     pub pausing: Option<Box<Pausing>>,
+    /// PostgreSQL would not let it commit anywhere.
+    pub is_atomic: bool,
+    /// It is in one of its own blocks with handlers.
+    pub is_guarded: bool,
     pub transitions: Vec<Transition>,
     pub row_count: u64,
     /// The error that a handler is dealing with.
@@ -47,6 +51,8 @@ pub struct Frame<'a> {
 pub struct Outcome {
     pub shape: Option<Arc<Shape>>,
     pub rows: Vec<Row>,
+    /// They are yet to be [fetched](nested::fetch).
+    pub are_unfinished: bool,
     pub count: u64,
     /// `None` for an empty statement.
     pub prepared: Option<Arc<Prepared>>,
@@ -62,6 +68,8 @@ impl<'a> Frame<'a> {
             connection,
             compiled,
             data: compiled.nulls.clone(),
+            is_atomic: true,
+            is_guarded: false,
             transitions: Vec::new(),
             returned,
             pausing,
@@ -119,7 +127,13 @@ impl<'a> Frame<'a> {
         Ok(kept.insert(Arc::new(prepared)).clone())
     }
 
-    fn run(&self, prepared: Arc<Prepared>, data: &[Datum], mut rows: Collected) -> Result<Outcome> {
+    fn run(
+        &self,
+        prepared: Arc<Prepared>,
+        data: &[Datum],
+        mut rows: Collected,
+        is_atomic: bool,
+    ) -> Result<Outcome> {
         let plan = &prepared.plan;
         let has_write = matches!(&plan.work, Work::Steps(members, _) if members.iter().any(|it| matches!(it.step, Step::Write(_))));
         if !self.compiled.is_volatile && (plan.command != Command::Select || plan.locks_rows || has_write) {
@@ -132,23 +146,30 @@ impl<'a> Frame<'a> {
         }
         let arguments = prepared.uses.arguments.iter().map(|it| it.read(data)).collect::<Result<Row>>()?;
         crate::permit::check_inside(self.connection, plan)?;
+        if plan.calls != Calls::Exact {
+            rows = rows.finished();
+        }
         let user_reads = {
             let mut context = self.connection.context();
             // That counts for the queries that have called us. This one's policies are settled.
             context.running().user_reads += u64::from(!plan.demands.row_rules.is_empty());
             context.running().user_reads
         };
+        let is_atomic = is_atomic || !matches!(plan.command, Command::Call | Command::Do);
+        let was_atomic = std::mem::replace(&mut self.connection.context().running().is_atomic, is_atomic);
         let count = nested::run(
             self.connection,
             (plan, prepared.hash_of_text),
             &arguments,
             &self.transitions,
             &mut rows,
-        )?;
+        );
+        self.connection.context().running().is_atomic = was_atomic;
         Ok(Outcome {
             shape: prepared.shape.clone(),
             rows: rows.rows,
-            count,
+            are_unfinished: rows.are_unfinished,
+            count: count?,
             prepared: Some(prepared),
             arguments,
             depends_on_user: self.connection.context().running().user_reads != user_reads,
@@ -167,7 +188,7 @@ impl<'a> Frame<'a> {
         let (text, data) = match query {
             Rows::Written(sql) => {
                 return match self.prepare(*sql) {
-                    Ok(prepared) => self.run(prepared, &self.data, wanted),
+                    Ok(prepared) => self.run(prepared, &self.data, wanted, self.is_atomic || self.is_guarded),
                     Err(error) => self.leave_to_session(&self.compiled.program.fragments[*sql].text, error),
                 };
             }
@@ -190,6 +211,9 @@ impl<'a> Frame<'a> {
         let (mut lexer, mut tokens, mut last) =
             (syntax::lexer::Lexer::new(&text), Vec::new(), Outcome::default());
         while lexer.next_statement(&mut tokens)? {
+            if last.are_unfinished {
+                fail!(INVALID_CURSOR_DEFINITION, "cannot open multi-query plan as cursor");
+            }
             let one = &text[tokens[0].start..tokens[tokens.len() - 1].end];
             let schema = self.schema_to_plan_by()?;
             let context = self.connection.context();
@@ -201,7 +225,7 @@ impl<'a> Frame<'a> {
             let prepared = Prepared::new(&schema, context.authority(), &context.path, one, variables, false);
             drop(context);
             last = match prepared {
-                Ok(prepared) => self.run(Arc::new(prepared), &data, wanted.clone()),
+                Ok(prepared) => self.run(Arc::new(prepared), &data, wanted.clone(), true),
                 Err(error) => self.leave_to_session(one, error),
             }?;
         }
@@ -243,7 +267,7 @@ impl<'a> Frame<'a> {
             }
             _ => {}
         }
-        let mut rows = self.run(prepared.clone(), &self.data, Collected::first(2))?.rows;
+        let mut rows = self.run(prepared.clone(), &self.data, Collected::first(2), true)?.rows;
         if rows.len() > 1 {
             fail!(CARDINALITY_VIOLATION, "query returned more than one row");
         }

@@ -1,4 +1,5 @@
 //! LOOP, WHILE, FOR and FOREACH. A query's rows are all read before the body first runs, so that may change its tables.
+//! The VOLATILE calls in its select list are made only when PostgreSQL would fetch their rows.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -6,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use syntax::plpgsql::{Cycle, Motion, Place, Sql, Statement};
 use values::{Result, Type, Value, fail};
 
-use super::{assign::conform, frame::Frame, interpret::Flow, pause::Turn, prepare::Prepared};
+use super::{assign::conform, frame::Frame, interpret::Flow, nested, pause::Turn, prepare::Prepared};
 use crate::{
     Command,
     locks::Loop,
@@ -29,9 +30,22 @@ pub enum Course {
         shape: Arc<Shape>,
         rows: VecDeque<Row>,
         is_of_write: bool,
+        /// A pause finishes them all.
+        #[serde(skip)]
+        rest: Option<Box<Unfinished>>,
     },
     Elements(Declared, VecDeque<Value>),
 }
+
+pub struct Unfinished {
+    query: Arc<Prepared>,
+    arguments: Row,
+    rows: VecDeque<Row>,
+}
+
+/// How many rows PostgreSQL fetches at a time, unless the code may commit.
+const FIRST_BATCH: usize = 10;
+const LATER_BATCH: usize = 50;
 
 impl<'a> Frame<'a> {
     #[inline(never)]
@@ -49,6 +63,7 @@ impl<'a> Frame<'a> {
         };
         let flow = loop {
             self.place = place;
+            self.fetch_batch(&mut course, LATER_BATCH)?;
             if let (Some(claiming), Course::Rows { rows, .. }) = (&claiming, &course) {
                 self.connection.context().locks.turn(claiming, rows.front().map(|row| &row[..]));
             }
@@ -68,7 +83,10 @@ impl<'a> Frame<'a> {
                         "cannot perform transaction commands inside a cursor loop that is not read-only"
                     )
                 }
-                pause @ Flow::Pause(_) => return Ok(self.leave(pause, || Turn::Loop(course))),
+                pause @ Flow::Pause(_) => {
+                    self.fetch_more(&mut course, usize::MAX)?;
+                    return Ok(self.leave(pause, || Turn::Loop(course)));
+                }
                 further => break further,
             }
         };
@@ -79,6 +97,29 @@ impl<'a> Frame<'a> {
             self.set_found(has_run);
         }
         Ok(flow)
+    }
+
+    fn fetch_batch(&self, course: &mut Course, count: usize) -> Result<()> {
+        match course {
+            Course::Rows { rows, .. } if rows.is_empty() => {
+                self.fetch_more(course, if self.is_atomic { count } else { 1 })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    #[inline(never)]
+    fn fetch_more(&self, course: &mut Course, count: usize) -> Result<()> {
+        if let Course::Rows { rows, rest: Some(rest), .. } = course {
+            rows.extend(nested::fetch(
+                self.connection,
+                &rest.query.plan,
+                &rest.arguments,
+                &mut rest.rows,
+                count,
+            )?);
+        }
+        Ok(())
     }
 
     /// If the loop over this query may be there to claim its rows, a replay must know which of them are new.
@@ -109,17 +150,26 @@ impl<'a> Frame<'a> {
                 Course::Numbers { next, last, step: if is_reversed { -step } else { step } }
             }
             Cycle::Rows(places, query) => {
-                let outcome = self.query(query, Collected::all())?;
+                let mut outcome = self.query(query, Collected::for_loop())?;
                 *claiming =
                     outcome.prepared.as_ref().and_then(|it| self.begin_claiming(it, &outcome.arguments));
                 let Some(shape) = outcome.shape else {
                     fail!(INVALID_CURSOR_DEFINITION, "cannot open this query as cursor")
                 };
-                if outcome.rows.is_empty() {
-                    self.put_row(places, &shape, None)?;
+                let is_of_write =
+                    outcome.prepared.as_ref().is_some_and(|it| it.plan.command != Command::Select);
+                let rest = outcome.prepared.filter(|_| outcome.are_unfinished).map(|query| {
+                    let rows = std::mem::take(&mut outcome.rows).into();
+                    Box::new(Unfinished { query, arguments: outcome.arguments, rows })
+                });
+                let mut course = Course::Rows { shape, rows: outcome.rows.into(), is_of_write, rest };
+                self.fetch_batch(&mut course, FIRST_BATCH)?;
+                if let Course::Rows { shape, rows, .. } = &course
+                    && rows.is_empty()
+                {
+                    self.put_row(places, shape, None)?;
                 }
-                let is_of_write = outcome.prepared.is_some_and(|it| it.plan.command != Command::Select);
-                Course::Rows { shape, rows: outcome.rows.into(), is_of_write }
+                course
             }
             Cycle::Cursor { row: _, cursor, arguments, query } => {
                 self.open(*cursor, arguments, query, true).map(|()| Course::Open)?

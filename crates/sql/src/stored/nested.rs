@@ -1,14 +1,14 @@
 //! Running one statement of SQL inside another.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use values::{Result, SqlError, Value};
 
 use super::overlap::Open;
 use crate::{
     Answer, Command, IfWrites, Object, Statement, Stop, define,
-    plan::{Calls, HiddenCatalogs, Plan, Step, Work},
-    run::{self, Carried, Collected, Runner},
+    plan::{Calls, HiddenCatalogs, Late, Plan, Step, Work},
+    run::{self, Carried, Collected, Row, Runner},
     schema::Schema,
     sqlite::{Connection, context::Context},
     syntax::refuse,
@@ -89,31 +89,63 @@ pub fn run(
         connection.context().running().marks.resize(guarded, mark);
     }
 
+    inside(connection, plan, own, || {
+        let mut context = connection.context();
+        context.locks.begin_plan(plan, text, arguments);
+        context.shelf.transitions.extend(transitions.iter().map(|table| (table.clone(), None)));
+        drop(context);
+        let runner = Runner { connection, arguments, types: &plan.parameters };
+        match &plan.work {
+            Work::Steps(members, step) => {
+                let mut carried = Carried::collecting(std::mem::take(rows));
+                let answer = run::steps(runner, &schema, plan, members, step, &caller, &mut carried);
+                *rows = carried.collected.unwrap_or_default();
+                answer.map(|answer| answer.count)
+            }
+            Work::Define(_) => redefine(runner, &schema, plan).map(|answer| answer.count),
+            Work::SetConstraints(keys, deferred) => {
+                run::set_constraints(connection, &schema, keys, *deferred).map(|()| 0)
+            }
+            Work::Do(body) => super::run_block(connection, body).map(|()| 0),
+            Work::Explain(_) => refuse("EXPLAIN in stored code"),
+            Work::Notify(channel, payload) => connection.context().notify(channel, payload).map(|()| 0),
+            Work::Nothing | Work::Analyze(_) => Ok(0),
+        }
+    })
+}
+
+/// Works out so many more rows of a query that has left them [unfinished](Collected::are_unfinished).
+pub fn fetch(
+    connection: &Connection,
+    plan: &Plan,
+    arguments: &[Value],
+    unfinished: &mut VecDeque<Row>,
+    count: usize,
+) -> Result<Vec<Row>> {
+    let Work::Steps(_, Step::Late(Late { rows: Some(from), outputs })) = &plan.work else {
+        unreachable!("no other plan leaves its rows unfinished")
+    };
+    let depth = connection.context().running().calls;
+    inside(connection, plan, Open { depth, calls_volatile: true, ..Open::default() }, || {
+        let (runner, mut rows) = (Runner { connection, arguments, types: &plan.parameters }, Vec::new());
+        while rows.len() < count
+            && let Some(row) = unfinished.pop_front()
+        {
+            rows.extend(runner.finish(from, outputs, &row)?);
+        }
+        Ok(rows)
+    })
+}
+
+/// Does `work` with this statement as the innermost.
+fn inside<T>(connection: &Connection, plan: &Plan, own: Open, work: impl FnOnce() -> Result<T>) -> Result<T> {
     let mut context = connection.context();
     let timeout = context.lock_timeout();
     let outer_query = context.locks.begin_query(own.depth, timeout);
-    context.locks.begin_plan(plan, text, arguments);
     context.running().overlap.begin(own);
     let outer = (std::mem::take(&mut context.shelf), std::mem::replace(&mut context.writes, plan.writes));
-    context.shelf.transitions.extend(transitions.iter().map(|table| (table.clone(), None)));
     drop(context);
-    let runner = Runner { connection, arguments, types: &plan.parameters };
-    let done = match &plan.work {
-        Work::Steps(members, step) => {
-            let mut carried = Carried::collecting(std::mem::take(rows));
-            let answer = run::steps(runner, &schema, plan, members, step, &caller, &mut carried);
-            *rows = carried.collected.unwrap_or_default();
-            answer.map(|answer| answer.count)
-        }
-        Work::Define(_) => redefine(runner, &schema, plan).map(|answer| answer.count),
-        Work::SetConstraints(keys, deferred) => {
-            run::set_constraints(connection, &schema, keys, *deferred).map(|()| 0)
-        }
-        Work::Do(body) => super::run_block(connection, body).map(|()| 0),
-        Work::Explain(_) => refuse("EXPLAIN in stored code"),
-        Work::Notify(channel, payload) => connection.context().notify(channel, payload).map(|()| 0),
-        Work::Nothing | Work::Analyze(_) => Ok(0),
-    };
+    let done = work();
     let done = connection.check_order().and(done);
     let mut context = connection.context();
     context.running().overlap.end();

@@ -34,6 +34,9 @@ pub struct Open {
     /// Those that have changed since it began, and those that stored code has.
     pub changed: Vec<Id>,
     pub changed_by_calls: Vec<Id>,
+    /// Those that stored code has read afresh for the WITH member at hand, and for earlier members of several rows.
+    pub read_by_calls: Vec<Id>,
+    pub read_ahead: Vec<Id>,
     /// Whether the next statement is the WHEN of one of its triggers, and so shares its snapshot.
     pub is_judging: bool,
     /// What those have said while the tables were as in that snapshot, by all that they were given.
@@ -149,7 +152,11 @@ impl Overlap {
             // What a statement has yet to change is not in its snapshot.
             let is_steady = self.snapshot.is_some() || !plan.reads_afresh;
             let shares = is_steady && self.open[..callers].last().is_some_and(|it| it.is_judging);
-            let others = &self.open[..callers - usize::from(shares)];
+            let others = &mut self.open[..callers - usize::from(shares)];
+            others
+                .iter_mut()
+                .filter(|it| it.lead.has_members)
+                .for_each(|it| add(&mut it.read_by_calls, table));
             if let Some(open) = others.iter().find(|open| open.behind.contains(&table)) {
                 let hint = if open.is_writing && open.lead.has_members { APART } else { ONE_AT_A_TIME };
                 return refuse(
@@ -187,6 +194,27 @@ impl Overlap {
             ),
             false => Ok(()),
         }
+    }
+
+    /// A member of the innermost statement's WITH has run. It `is_ahead` if PostgreSQL would have given its rows one by one.
+    pub fn end_member(&mut self, is_ahead: bool) {
+        let Open { read_by_calls, read_ahead, .. } = self.innermost();
+        read_by_calls.drain(..).filter(|_| is_ahead).for_each(|table| add(read_ahead, table));
+    }
+
+    /// A later part has inserted rows, of which PostgreSQL would have shown the first to such a member's later calls.
+    pub fn check_insert(&mut self, table: Id, catalog: &Catalog) -> Result<()> {
+        let read = &self.innermost().read_ahead;
+        let stored = catalog.tables.iter().find(|it| it.id == table);
+        if stored.is_some_and(|it| catalog.sharing_rows(it).any(|id| read.contains(&id))) {
+            return refuse(
+                "a function that reads \"{}\" while its caller changes that",
+                table,
+                catalog,
+                APART,
+            );
+        }
+        Ok(())
     }
 
     /// The innermost statement looks for rows to update or delete.

@@ -24,6 +24,8 @@ pub struct Running {
     pub has_defined: bool,
     pub has_locking_cursor: bool,
     pub is_in_block: bool,
+    /// PostgreSQL would not let a procedure commit that the innermost statement calls.
+    pub is_atomic: bool,
     /// The first code to be entered takes it.
     pub steering: Steering,
     pub sequel: Sequel,
@@ -83,6 +85,7 @@ impl Running {
             new_names: Vec::new(),
             changed_roles: Vec::new(),
             is_in_block: false,
+            is_atomic: true,
             steering: Steering::None,
             sequel: Sequel::default(),
             cursors: Cursors::default(),

@@ -252,3 +252,24 @@ fn a_duplicate_that_was_there_from_the_start_fails_a_unique_index() {
     );
     assert_sound(database, 1);
 }
+
+#[test]
+#[should_panic(expected = "the check: OverLimit(SqlError { state: 53200")]
+fn known_bug_a_concurrent_index_outgrows_a_small_pool() {
+    let (mut database, text) =
+        (loaded(", PRIMARY KEY (id)"), "CREATE INDEX CONCURRENTLY ON t (repeat(code, 24))");
+    send(&mut database, text, BEGIN).unwrap();
+    while load_some(&mut database, text).unwrap() {}
+    database.engine = sql::Engine::new(account::Pool::new(16 << 20).into());
+    assert_eq!(send(&mut database, text, Slice::CatchUp), Ok(Headway::Ready));
+    let committed = database.image.clone();
+    assert_eq!(send(&mut database, text, Slice::Check), Ok(Headway::Ready));
+    database.image = committed;
+    for first in (0..6000).step_by(200) {
+        let update = format!("UPDATE t SET code = md5(code) WHERE id > {first} AND id <= {first} + 200");
+        assert_eq!(database.run(&update), "UPDATE 200");
+    }
+    let mut check = statements(text, 0).unwrap();
+    (check[0].seed, check[0].piece) = (1, Piece::Slice(Slice::Check));
+    attempt(&database.engine, &database.image, &check, &options(true)).expect("the check").result.unwrap();
+}

@@ -223,7 +223,7 @@ impl<'a> Shape<'a> {
         let (scan, statement) =
             (Scan::new(self.connection, self.table), self.definer.slice.expect("it is a slice"));
         match slice {
-            Slice::Sort { window } => self.definer.sorted.set(Some(self.sort(build, job.worker, window)?)),
+            Slice::Sort { window } => self.definer.of_slice.set(Some(self.sort(build, job.worker, window)?)),
             // One that comes late could bring back an entry that has been put right.
             Slice::Load if !build.is_loaded => self.load(build, statement)?,
             Slice::CatchUp => {

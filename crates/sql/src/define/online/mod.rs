@@ -39,7 +39,7 @@ pub enum Slice {
     Sort { window: u32 },
     /// See [`Statement::load`](crate::Statement::load).
     Load,
-    /// All the entries have been loaded. It applies some of the changes since the job began.
+    /// All the entries have been loaded. It applies some of the changes since the job began, and gives the name that the index would have.
     CatchUp,
     /// On a snapshot, checks some more rows against the index or the constraint.
     Check,
@@ -54,6 +54,19 @@ pub enum Slice {
 impl Slice {
     /// What each but the last [`Slice::Check`] covers.
     pub const CHECKED_ROWS: u64 = 1 << 16;
+}
+
+impl crate::Statement {
+    /// For a [`Slice::Finish`] that is sent again, and knows its index by the name that a [`Slice::CatchUp`] gave.
+    pub fn expect_name(&mut self, caught_up: &crate::Answer) {
+        if let Some(name) = caught_up.rows().next().and_then(|row| row.fields().next()) {
+            self.arguments.push_parameter(values::Type::Bytea.oid(), crate::Format::Binary, name);
+        }
+    }
+
+    pub(super) fn expected_name(&self) -> Option<&[u8]> {
+        self.arguments.iter().next()?.bytes
+    }
 }
 
 /// A slice's answer, as its count.
