@@ -368,6 +368,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [A poll was stopped by rows that it did not want](bug-a-poll-was-stopped-by-rows-that-it-did-not-want.md) | fixed |
 | history | [A polled slot passed changes that nobody got](bug-a-polled-slot-passed-changes-that-nobody-got.md) | fixed |
 | history | [A quiet merchant's slot was lost under a consumer that had every change](bug-a-quiet-merchants-slot-was-lost.md) | fixed |
+| history | [A refused drop removed a slot of the fleet](bug-a-refused-drop-removed-a-slot.md) | fixed |
 | history | [A renamed publication's subscriber skipped changes](bug-a-renamed-publication-skipped-changes.md) | fixed |
 | history | [A restored cluster deleted its own pages](bug-a-restored-cluster-deleted-its-pages.md) | fixed |
 | history | [A slot outlived its database](bug-a-slot-outlived-its-database.md) | fixed |
@@ -416,6 +417,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A deferred foreign key locked its parent early](bug-a-deferred-key-locked-its-parent-early.md) | fixed |
 | sql | [A deferred trigger missed a later SET](bug-a-deferred-trigger-misses-a-later-setting.md) | fixed |
 | sql | [From `postgres`, asyncpg's lookup of an array's type was refused](bug-a-drivers-lookup-of-types-was-refused.md) | fixed |
+| sql | [A dump compared rows of citext as text](bug-a-dump-compared-rows-of-citext-as-text.md) | fixed |
 | sql | [A dump emptied the fleet's publication](bug-a-dump-emptied-the-fleets-publication.md) | fixed |
 | sql | [A dump lost its database's grants and settings](bug-a-dump-lost-its-databases-grants-and-settings.md) | fixed |
 | sql | [A constant that fails did not stop a write, if it was in a subquery](bug-a-failing-constant-did-not-stop-a-write.md) | fixed |
@@ -462,6 +464,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [An orphan that a replica had stored was updated unchecked](bug-an-unchecked-orphan-was-updated.md) | fixed |
 | sql | [An unknown setting was refused, and `ORDER BY ctid` chose another row](bug-an-unknown-setting-and-the-order-of-ctid.md) | fixed |
 | sql | [A collation ordered a cell that it could not read](bug-an-unreadable-cell-was-put-in-order.md) | fixed |
+| sql | [An upgrade dropped the locks of partitions without a primary key](bug-an-upgrade-dropped-locks-of-keyless-partitions.md) | fixed |
 | sql | [A statement's own cascade deleted the row that it had written, and orphans committed](bug-cascade-deleted-a-row-of-its-own-statement.md) | fixed |
 | sql | [Stored code failed before it had its lock](bug-code-failed-before-it-had-its-lock.md) | fixed |
 | sql | [COMMIT did its deferred work out of order](bug-commit-did-its-deferred-work-out-of-order.md) | fixed |
@@ -558,6 +561,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [`RESET ROLE` came too late for a deferred trigger](bug-reset-role-came-too-late-for-a-deferred-trigger.md) | fixed |
 | sessions | [RETURNING locks nothing before an advisory lock in a first query](bug-returning-in-a-first-query-locks-nothing.md) | fixed |
 | sessions | [`RETURNING` took no lock after COMMIT AND CHAIN](bug-returning-took-no-lock-after-a-chain.md) | fixed |
+| sessions | [RETURNING locked nothing in a pipeline after an unnamed COMMIT](bug-returning-locked-nothing-after-an-unnamed-commit.md) | fixed |
 | sessions | [ROLLBACK TO dropped writes from before its savepoint](bug-rollback-to-dropped-earlier-writes.md) | fixed |
 | sessions | [The end of a session dropped a lasting schema](bug-session-drops-another-schema.md) | fixed |
 | sessions | [SKIP LOCKED gave two workers the same job](bug-skip-locked-gave-two-workers-one-job.md) | fixed |
@@ -586,6 +590,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [A role that may only read took the turns of a merchant's writers](bug-a-reader-took-the-writers-turns.md) | fixed |
 | security | [A reader wrote after SET ROLE](bug-a-reader-wrote-after-set-role.md) | fixed |
 | security | [A revoke could take 30 s](bug-a-revoke-could-take-thirty-seconds.md) | fixed |
+| security | [A revoked role set a sequence](bug-a-revoked-role-set-a-sequence.md) | fixed |
 | security | [A role paid for the platform's work on a database of its name](bug-a-role-paid-for-a-database-of-its-name.md) | fixed |
 | security | [An open session kept a revoked group](bug-a-session-kept-a-revoked-group.md) | fixed |
 | security | [A slot passed to a dropped role's namesake](bug-a-slot-passed-to-a-namesake.md) | fixed |

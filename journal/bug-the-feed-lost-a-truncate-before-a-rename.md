@@ -6,7 +6,7 @@ An independent test of the connectors, run by a model, truncated a table, rename
 
 History does not say where one TRUNCATE ends, so those with no row between them are sent as one. That named each oid once, after its latest description.
 
-What has been gathered is now sent before one of its tables is described under another name. The other tables are named again afterwards, since a subscriber refuses a parent without its children.
-It can still refuse the first message, if the second TRUNCATE lists a further parent before the renamed table, and that parent's child after it. That is an error, and no loss.
+The message is now sent both before and after such a table is described under another name. Each time it names all the tables, since a subscriber refuses a parent without its children.
+The first fix sent only those gathered so far, which parted a parent from its child if the second TRUNCATE listed the renamed table between them.
 
 The test is `a_table_is_truncated_under_each_name_that_it_was_truncated_by`.

@@ -66,3 +66,42 @@ fn a_grant_and_a_copy_take_no_round_trip_for_each_role() {
         }
     });
 }
+
+#[test]
+fn an_open_transaction_uses_a_sequence_only_by_rights_that_still_stand() {
+    on_one_node(60 * SECOND, async |cluster| {
+        let mut owner = cluster.log_in_to(0, "shop").await.unwrap();
+        for step in [
+            "CREATE ROLE clerk; CREATE ROLE lender; GRANT CONNECT ON DATABASE shop TO clerk",
+            "CREATE SEQUENCE ids; CREATE TABLE notes (n int); GRANT ALL ON notes TO clerk",
+            "CREATE FUNCTION lent() RETURNS int8 LANGUAGE sql SECURITY DEFINER AS $$SELECT nextval('ids')$$",
+            "ALTER FUNCTION lent OWNER TO lender",
+        ] {
+            owner.query(step).await.unwrap();
+        }
+        cluster.sleep(5 * SECOND).await;
+        let mut clerk = cluster.log_in_to(0, "shop").await.unwrap();
+        for (role, query) in [
+            ("clerk", "SELECT setval('ids', 1)"),
+            ("clerk", "SELECT nextval('ids')"),
+            ("clerk", "SELECT last_value FROM ids"),
+            ("lender", "SELECT lent()"),
+        ] {
+            let grant = format!("GRANT ALL ON ids TO {role}");
+            // Its own grant counts, though the present lacks it.
+            for step in ["BEGIN", &grant, "SET LOCAL ROLE clerk", query, query, "ROLLBACK"] {
+                clerk.query(step).await.expect(step);
+            }
+            for step in [&grant, "BEGIN", "SET LOCAL ROLE clerk", query, "COMMIT"] {
+                clerk.query(step).await.expect(step);
+            }
+            clerk.query("BEGIN; SET LOCAL ROLE clerk; TABLE notes").await.unwrap();
+            owner.query(&format!("REVOKE ALL ON ids FROM {role}")).await.unwrap();
+            owner.query("SELECT setval('ids', 50)").await.unwrap();
+            let refusal = format!("{:?}", clerk.query(query).await.err());
+            assert!(refusal.contains("42501"), "{query} gave {refusal}");
+            clerk.query("ROLLBACK").await.unwrap();
+            assert_eq!(ask(cluster, "SELECT nextval('shop.ids')").await, "51");
+        }
+    });
+}

@@ -88,7 +88,7 @@ pub use permit::{denied_change, of_change};
 pub use privileges::Privileges;
 pub use rights::{Actor, Group, Principal};
 pub use schema::schema_fingerprint;
-pub use sequence::{CurrentValues, Drawn, Hearing, Shortage};
+pub use sequence::{CurrentValues, Drawn, Hearing, Shortage, uses::Uses as SequenceUses};
 pub use staging::Staging;
 pub use statement::{
     Argument, Arguments, Effect, Flow, Format, Formats, IfWrites, Piece, Settings, Source, Statement,

@@ -66,6 +66,8 @@ struct Open {
     /// what that was [called](Relation::called).
     truncated: Vec<(u32, u64)>,
     truncation_options: u8,
+    /// Descriptions that wait until those tables' old names have been emptied, each after its oid and its position.
+    renamed: Vec<(u32, Lsn, Box<[u8]>)>,
     /// The tables that it has described in the database whose part is being spelt, and how.
     described: Vec<(u32, Bytes)>,
     /// What that part's next record needs, with the answers so far.
@@ -436,13 +438,13 @@ impl Open {
             self.end_truncation(sink);
         }
         if let Some(message) = relation.unsent.take() {
-            // Its old name must be emptied first. The others are named again, since a foreign key may tie them to it.
-            if self.truncated.iter().any(|&(oid, called)| oid == relation.oid && called != relation.called) {
-                let again = self.truncated.clone();
-                self.end_truncation(sink);
-                self.truncated = again;
+            if self.truncated.iter().any(|&(oid, called)| oid == relation.oid && called != relation.called)
+                || self.renamed.iter().any(|(oid, ..)| *oid == relation.oid)
+            {
+                self.renamed.push((relation.oid, self.next, message));
+            } else {
+                self.send(Lsn(0), [&message, &[]], sink);
             }
-            self.send(Lsn(0), [&message, &[]], sink);
         }
         match (operation, body) {
             (Operation::Truncate, &[options]) => {
@@ -463,6 +465,11 @@ impl Open {
             message.put_u32(self.truncated.len() as u32);
             message.push(self.truncation_options);
             self.truncated.drain(..).for_each(|(oid, _)| message.put_u32(oid));
+            // Each time it names them all, since foreign keys may tie any to any other.
+            for (_, at, description) in std::mem::take(&mut self.renamed) {
+                self.send(Lsn(at.0 - 1), [&message, &[]], sink);
+                self.send(Lsn(0), [&description, &[]], sink);
+            }
             self.send(Lsn(self.next.0 - 1), [&message, &[]], sink);
         }
     }

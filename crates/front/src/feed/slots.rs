@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use host::{Host, TICK};
 use sql::{
-    Answer, DatabaseId, Effect,
+    ALWAYS_THERE, Answer, DatabaseId, Effect,
     feed::{ListedSlot, Lsn},
 };
 use values::{Result, SqlState};
@@ -100,6 +100,20 @@ async fn see_through(
             return Err(doubt);
         }
         host.sleep(TICK).await;
+    }
+}
+
+/// Ends the fleet's capture, unless it still has a slot. One has just gone, so no failure here may say that it has not.
+pub async fn end_unused_capture(host: &Host, backend: &mut impl Backend) {
+    let gives_up_at = host.now() + PATIENCE;
+    while let Ok(mut feed) = backend.feed() {
+        match feed.end(Box::pin(async { Ok(list(backend, Some(ALWAYS_THERE)).await?.is_empty()) })).await {
+            Ok(()) => return,
+            Err(error) if may_pass(&error) && host.now() < gives_up_at => host.sleep(TICK).await,
+            Err(error) => {
+                return tracing::warn!(%error, "the fleet's changes may be recorded until its next slot is dropped");
+            }
+        }
     }
 }
 

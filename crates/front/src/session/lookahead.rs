@@ -3,6 +3,8 @@
 //! A transaction that arrived whole must not be able to deadlock, so its steps do not lock the rows that they change. One
 //! that will wait for its client must lock them, even in its first request.
 
+use std::collections::BTreeMap;
+
 use sql::scan::{Control, Scanned, may_end_block};
 
 use super::{Session, transaction::Status};
@@ -21,6 +23,10 @@ impl<B: Backend> Session<'_, B> {
             end += frame.size();
             Some((frame, end))
         }));
+        // From there on, a name no longer means the statement that the session has.
+        let parses = frames.iter().rev().filter(|(frame, _)| frame.tag == b'P');
+        let first_parsed =
+            BTreeMap::from_iter(parses.filter_map(|(frame, end)| Some((frame.body.parse().ok()?.0, *end))));
         let mut executed_at = 0;
         for (frame, end) in frames.into_iter().rev() {
             if matches!(frame.tag, b'E' | b'Q') {
@@ -29,10 +35,13 @@ impl<B: Backend> Session<'_, B> {
             let is_end = match frame.tag {
                 b'Q' => frame.body.query().is_ok_and(may_end_block),
                 b'P' => frame.body.parse().is_ok_and(|(_, text, _)| may_end_block(text)),
-                b'B' => {
-                    let prepared = frame.body.bind().and_then(|bind| self.statements.get(bind.statement));
-                    prepared.is_ok_and(|it| it.statement.as_ref().is_some_and(ends_block))
-                }
+                b'B' => frame.body.bind().is_ok_and(|bind| {
+                    first_parsed.get(bind.statement).is_none_or(|&at| at > end)
+                        && self
+                            .statements
+                            .get(bind.statement)
+                            .is_ok_and(|it| it.statement.as_ref().is_some_and(ends_block))
+                }),
                 _ => false,
             };
             if is_end {

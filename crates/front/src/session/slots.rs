@@ -233,11 +233,10 @@ impl<B: Backend> Session<'_, B> {
 
     async fn delete_slot(&mut self, slot: &Slot) -> Result<()> {
         slot.delete(&self.front.host, &mut self.backend).await?;
-        if self.sees_schemas() {
-            return Ok(());
+        if !self.sees_schemas() {
+            slots::end_unused_capture(&self.front.host, &mut self.backend).boxed().await;
         }
-        let (mut feed, backend) = (self.backend.feed()?, &mut self.backend);
-        feed.end(async move { Ok(slots::list(backend, Some(ALWAYS_THERE)).await?.is_empty()) }.boxed()).await
+        Ok(())
     }
 
     /// For a session that is ending. If this fails, the next session to use a slot does it.

@@ -104,6 +104,8 @@ pub struct Interactive {
     /// How long its client has waited for its statements, and for their locks.
     spent: Duration,
     reservations: Reservations,
+    /// The rights on sequences that it has only by its own definitions.
+    own_rights: sql::SequenceUses,
 }
 
 impl Interactive {
@@ -127,6 +129,7 @@ impl Interactive {
             unheard: Unheard::default(),
             spent: Duration::ZERO,
             reservations,
+            own_rights: Default::default(),
         }
     }
 
@@ -214,11 +217,22 @@ impl Interactive {
         }
         self.touched[index].creates |= statements.iter().any(Statement::creates_database);
         let mut patience = self.client.patience();
+        // The present lacks a right that this rests on. The newest version will say whether that was revoked, or is our own grant.
+        let mut denied: Option<Box<Shortage>> = None;
         let mut results = loop {
-            let answered = match self.answer(index, &statements, early_counts, cancel).await {
+            let answered = match denied {
+                Some(_) => Err(Refusal::Outdated),
+                None => self.answer(index, &statements, early_counts, cancel).await,
+            };
+            let answered = match answered {
                 Err(Refusal::Outdated) => Box::pin(self.answer_on_newer(index, &statements, cancel)).await,
                 answered => answered,
             };
+            if let (Some(denied), Err(Refusal::Short(_, again))) = (denied.take(), &answered)
+                && denied.depends_on(again)
+            {
+                self.own_rights.include(again);
+            }
             if matches!(&answered, Err(Refusal::Short(..))) {
                 self.touched[index].steps.note_shortage();
             }
@@ -234,7 +248,10 @@ impl Interactive {
                     }
                 }
                 Err(Refusal::Short(at, shortage)) if at < statements.len() => {
-                    Box::pin(self.reserve(index, &shortage, &mut statements, at, cancel)).await?;
+                    match Box::pin(self.reserve(index, &shortage, &mut statements, at, cancel)).await {
+                        Err(Refusal::Outdated) => denied = Some(shortage),
+                        reserved => reserved?,
+                    }
                 }
                 Err(Refusal::NoSuchShard(absent)) if absent == shard && !self.touched[index].creates => {
                     match self.client.refusal_of_absent(&self.part(index, &statements)) {
@@ -472,7 +489,7 @@ impl Interactive {
         Ok(())
     }
 
-    /// `None` if the sequence has gone.
+    /// `None` if the sequence has gone, and [`Refusal::Outdated`] if a right to it has.
     async fn make_reservation(
         &self,
         index: usize,
@@ -483,7 +500,9 @@ impl Interactive {
         let mut reservation = shortage.reservation(self.client.token().0);
         // The sequence may be one of the session's temporary ones.
         reservation.settings = stopped.settings.clone().filter(|_| shortage.only_reads());
-        let mut part = self.part(index, &[reservation]);
+        let mut statements = self.own_rights.check_others(shortage);
+        statements.push(reservation);
+        let mut part = self.part(index, &statements);
         // It writes a few bytes. The transaction waits for its write rate when it commits.
         part.terms.write_rate = None;
         let reply = match self.guard.clone().filter(|_| shortage.sets()) {
@@ -510,6 +529,9 @@ impl Interactive {
             None => Ok(results.answers.pop()),
             Some(error) if error.state == SqlState::SEQUENCE_EXHAUSTED || error == sql::advisory::lost() => {
                 Err(error.into())
+            }
+            Some(error) if error.state == SqlState::INSUFFICIENT_PRIVILEGE && statements.len() > 1 => {
+                Err(Refusal::Outdated)
             }
             // Any other error says that the sequence has gone, which is not true of our moment.
             Some(_) => Ok(None),

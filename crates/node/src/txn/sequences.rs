@@ -95,10 +95,10 @@ impl Sequences {
     }
 
     fn is_covered(&self, shard: &Shard, settled: &Image, shortage: &Shortage, results: &Results) -> bool {
-        let Some(cover) = results.answers.first().and_then(|reserved| shortage.cover(reserved)) else {
+        let Some(cover) = results.answers.last().and_then(|reserved| shortage.cover(reserved)) else {
             return false;
         };
         let run = self.shared.engine.run(settled, &[&cover], &inline(shard, Goal::Rollback));
-        run.is_ok_and(|run| run.answers.first().is_some_and(|answer| answer.count == 1))
+        run.is_ok_and(|run| run.answers.last().is_some_and(|answer| answer.count == 1))
     }
 }

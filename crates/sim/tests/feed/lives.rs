@@ -287,16 +287,27 @@ fn a_table_is_truncated_under_each_name_that_it_was_truncated_by() {
             );
             run(cluster, &sql).await;
         }
+        run(
+            cluster,
+            "CREATE TABLE shop.p (id int PRIMARY KEY); CREATE TABLE shop.q (id int REFERENCES shop.p)",
+        )
+        .await;
+        run(
+            cluster,
+            "TRUNCATE shop.child; ALTER TABLE shop.child RENAME TO c; TRUNCATE shop.p, shop.c, shop.q",
+        )
+        .await;
         let (mut consumer, mut sent) =
             (consume(cluster, "postgres", "postgres").await, BTreeMap::<_, Vec<_>>::new());
         let mut transactions = 0;
-        while transactions < 2 {
+        while transactions < 3 {
             let Event::Transaction { changes, .. } = consumer.next().await.unwrap() else { continue };
             changes.iter().for_each(|it| sent.entry(it.position).or_default().push(it.table.name.clone()));
             transactions += 1;
         }
         sent.values_mut().for_each(|names| names.sort());
         // A subscriber would refuse a parent without its child.
-        assert_eq!(Vec::from_iter(sent.into_values()), [["a", "child"], ["a", "child"], ["b", "child"]]);
+        let sent = Vec::from_iter(sent.into_values().map(|names| names.join(" ")));
+        assert_eq!(sent, ["a child", "a child", "b child", "child p q", "c p q"]);
     });
 }

@@ -490,3 +490,30 @@ fn a_poll_in_a_with_is_made_once_however_often_it_is_read() {
         }
     });
 }
+
+#[test]
+fn a_slot_of_the_fleet_stays_if_its_drop_is_refused() {
+    on_the_first_of(3, 100 * SECOND, async |cluster| {
+        cluster.join(1).await;
+        cluster.join(2).await;
+        for number in 0..30 {
+            let name = format!("s{number}");
+            assert_eq!(ask(cluster, &CREATE.replace("'slot'", &format!("'{name}'"))).await, name);
+        }
+        let owner = cluster.owner_of("pg_slots").unwrap();
+        let drop = async |number: u32| {
+            let mut connection = cluster.log_in((owner + 1) % 3).await.unwrap();
+            cluster.sleep(SECOND / 50 * number).await;
+            let told = connection.query(&format!("SELECT pg_drop_replication_slot('s{number}')")).await;
+            cluster.sleep(20 * SECOND).await;
+            let list = format!("SELECT slot_name FROM pg_replication_slots WHERE slot_name = 's{number}'");
+            let is_gone = connection.query(&list).await.unwrap()[0].rows.is_empty();
+            assert_eq!(is_gone, told.is_ok(), "{:?}", told.err());
+        };
+        let kill = async {
+            cluster.sleep(SECOND / 2).await;
+            cluster.kill(owner);
+        };
+        futures::join!(join_all((0..30).map(drop)), kill);
+    });
+}

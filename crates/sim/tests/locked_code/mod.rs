@@ -335,6 +335,23 @@ fn returning_locks_its_row_before_an_advisory_lock_in_the_first_query() {
 }
 
 #[test]
+fn returning_locks_its_row_in_a_pipeline_that_follows_an_unnamed_commit() {
+    on_three_nodes(async |cluster| {
+        let (mut holder, mut writer) = two_after(cluster, "").await;
+        holder.say("BEGIN").await;
+        let claim =
+            ["UPDATE balance SET cents = cents - 1 RETURNING cents", "SELECT pg_advisory_xact_lock(1)"];
+        for pipeline in [&["COMMIT AND CHAIN"][..], &claim] {
+            let statements = Vec::from_iter(pipeline.iter().copied().map(lab::client::Statement::new));
+            holder.0.send(lab::client::Style::Pipeline, &statements).await.unwrap();
+        }
+        let told =
+            behind(cluster, (&mut writer, "UPDATE balance SET cents = 0"), (&mut holder, "COMMIT")).await;
+        assert_eq!(told, ["", ""], "the holder has lost its row");
+    });
+}
+
+#[test]
 fn the_next_holder_sees_what_a_whole_transaction_did_under_the_lock() {
     on_three_nodes(async |cluster| {
         let (mut first, mut second) = two_after(cluster, "").await;

@@ -456,7 +456,7 @@ fn collated_row(values: &[Typed]) -> String {
 }
 
 /// What stands in the brackets after a keyword, if this is that keyword.
-fn arguments_of<'e>(keyword: &str, function: &'e ast::Function) -> Result<Option<Vec<&'e Expr>>> {
+pub fn arguments_of<'e>(keyword: &str, function: &'e ast::Function) -> Result<Option<Vec<&'e Expr>>> {
     let call = Call::of(function)?;
     call.is_keyword(keyword).then(|| call.arguments()).transpose()
 }

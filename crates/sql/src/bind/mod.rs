@@ -81,6 +81,7 @@ pub use volatile::conjuncts;
 pub use write::targets;
 pub use writer::is_one_family;
 
+pub(crate) use self::compare::arguments_of;
 use crate::{
     Argument, Column, Command, Source,
     catalog::{Catalog, Id, Name, Part, Relation, STORED_PATH, ViewSource},
@@ -279,6 +280,8 @@ pub struct Binder<'a> {
     labelled: Option<Vec<Labelled>>,
     /// The type of each part of the tree, if the caller wants them.
     pub types_by_address: Option<std::collections::BTreeMap<usize, Type>>,
+    /// While that is kept, the same for the outputs of each subquery in an expression.
+    pub outputs_by_address: std::collections::BTreeMap<usize, Vec<Type>>,
     depth: usize,
     sources: usize,
     /// How much SQLite will copy, of WITH members and subqueries' outputs. That can grow exponentially.
@@ -426,6 +429,7 @@ impl<'a> Binder<'a> {
             shapes: Vec::new(),
             labelled: None,
             types_by_address: None,
+            outputs_by_address: Default::default(),
             depth: 0,
             sources: 0,
             copied_bytes: 0,

@@ -137,8 +137,12 @@ impl Binder<'_> {
     pub(super) fn expression_subquery(&mut self, query: &ast::Query) -> Result<(Query, bool)> {
         let (references, outer, kept_rows) = (self.references(), self.volatility, self.kept_rows);
         self.constants.has_subquery = true;
+        let address = std::ptr::from_ref(query).addr();
         let query = self.as_form(Form::Subquery, |binder| binder.query(query))?;
         let query = self.resolve_outputs(query)?;
+        if self.types_by_address.is_some() {
+            self.outputs_by_address.insert(address, query.outputs.iter().map(|it| it.value.ty).collect());
+        }
         let is_correlated =
             self.references() > references || self.common_tables.iter().any(|member| member.is_correlated);
         let runs_once = query.volatility.is_volatile() && !is_correlated;

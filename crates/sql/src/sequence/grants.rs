@@ -8,13 +8,17 @@
 //! A batch runs again from its start after each shortage, so one shortage has to cover the whole batch.
 //! [`Lack`] finds out how many values that takes.
 
-use std::{collections::BTreeMap, mem::discriminant};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::discriminant,
+};
 
 use serde::{Deserialize, Serialize};
 
 use super::{
     Counter, call,
     readings::{self, Positions, Untold},
+    uses::Uses,
 };
 use crate::{Answer, DatabaseId, Statement, catalog::Id};
 
@@ -42,12 +46,23 @@ pub(super) enum Want {
     Position(Position),
     /// To [read](readings) these counters.
     Readings(Untold),
+    /// Any of the others, if these rights still stand. From format 13 on.
+    Provided(Box<Want>, Uses),
 }
 
 impl Shortage {
+    fn want(&self) -> &Want {
+        if let Want::Provided(want, _) = &self.want { want } else { &self.want }
+    }
+
+    /// The rights that it rests on, if a REVOKE inside the database could take them away.
+    pub fn uses(&self) -> Option<&Uses> {
+        if let Want::Provided(_, uses) = &self.want { Some(uses) } else { None }
+    }
+
     /// Whether it is for `setval`, whose effect should not rest on a version that may yet be lost.
     pub fn sets(&self) -> bool {
-        matches!(self.want, Want::Setting(_))
+        matches!(self.want(), Want::Setting(_))
     }
 
     /// Whether what it is given may depend on the reservation for `other`.
@@ -56,16 +71,17 @@ impl Shortage {
     }
 
     pub(super) fn untold(&self) -> Option<&Untold> {
-        if let Want::Readings(untold) = &self.want { Some(untold) } else { None }
+        if let Want::Readings(untold) = self.want() { Some(untold) } else { None }
     }
 
     /// A statement, to be committed on its own, that does what is wanted. `seed` must be fresh.
     pub fn reservation(&self, seed: u64) -> Statement {
         let (sequence, life) = (self.sequence.into(), self.life);
         let reserve = |count| call("SELECT bucketbound_reserve($1, $2, $3)", &[sequence, life, count]);
-        let statement = match self.want {
+        let statement = match *self.want() {
             Want::Values => reserve(self.calls.iter().copied().map(i64::from).sum()),
             Want::Position(_) => reserve(0),
+            Want::Provided(..) => unreachable!("it wraps only the others"),
             Want::Readings(ref untold) => readings::query(untold),
             Want::Setting((last, called)) => {
                 call("SELECT WHERE bucketbound_set($1, $2, $3)", &[life, last, called.into()])
@@ -83,13 +99,13 @@ impl Shortage {
 
     /// Where the reservation has left the counter, if it moved that.
     fn moved_to(&self, reserved: &Answer) -> Option<Position> {
-        match self.want {
+        match *self.want() {
             Want::Values => {
                 let [next, increment, count, _] = numbers(reserved)?;
                 Some((next.wrapping_add(increment.wrapping_mul(count.wrapping_sub(1))), true))
             }
             Want::Setting(position) => Some(position),
-            Want::Position(_) | Want::Readings(_) => None,
+            Want::Position(_) | Want::Readings(_) | Want::Provided(..) => None,
         }
     }
 
@@ -101,7 +117,7 @@ impl Shortage {
             grants.known.0.extend(self.moved_to(reserved).map(|position| (self.life, position)));
         }
         let grant = |left, given| Grant { sequence: self.sequence, life: self.life, left, given };
-        let only = match (&self.want, numbers(reserved)) {
+        let only = match (self.want(), numbers(reserved)) {
             (Want::Values, Some([mut next, increment, count, _])) => {
                 // Values that later statements got earlier are lower than these, and a session's values must rise.
                 for grants in later.iter_mut().filter_map(|statement| statement.grants.as_mut()) {
@@ -230,6 +246,8 @@ pub struct Lack {
     looks_ahead: bool,
     /// Where this run's grants have left each counter, by its life. The stored counters do not show that.
     granted: BTreeMap<i64, Position>,
+    /// Of the statement at hand, and of all since the shortage.
+    pub(super) uses: Uses,
 }
 
 impl Lack {
@@ -287,10 +305,18 @@ impl Lack {
         if ends_run {
             self.granted.clear();
         }
-        let shortage = self.shortage.as_mut()?;
+        let Some(shortage) = &mut self.shortage else {
+            self.uses = Uses::default();
+            return None;
+        };
         if self.looks_ahead && !self.is_complete && !ends_run {
             shortage.calls.push(0);
             return None;
+        }
+        let read = BTreeSet::from_iter(shortage.untold().into_iter().flatten().map(|(_, (id, _))| *id));
+        let uses = std::mem::take(&mut self.uses).only(|id| *id == shortage.sequence || read.contains(id));
+        if let Some(uses) = uses.filter(|_| pages::active_format() >= 13) {
+            shortage.want = Want::Provided(shortage.want.clone().into(), uses);
         }
         std::mem::take(self).shortage.map(|shortage| (index + 1 - shortage.calls.len(), shortage))
     }

@@ -18,6 +18,7 @@ mod current;
 mod grants;
 mod nested;
 pub mod readings;
+pub mod uses;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -326,7 +327,7 @@ impl Counters {
 
 pub fn nextval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     context.check_sequence(arguments[0].int() as Id)?;
-    context.check_sequence_rights(arguments[0].int() as Id, Allowed::USAGE | Allowed::UPDATE)?;
+    uses::admit(context, arguments[0].int() as Id, Allowed::USAGE | Allowed::UPDATE)?;
     next_identity(context, arguments)
 }
 
@@ -362,7 +363,7 @@ fn draw(context: &mut Context, id: Id) -> Result<i64> {
 
 pub fn setval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     context.check_sequence(arguments[0].int() as Id)?;
-    context.check_sequence_rights(arguments[0].int() as Id, Allowed::UPDATE)?;
+    uses::admit(context, arguments[0].int() as Id, Allowed::UPDATE)?;
     let Sequence { id, name, min, max, .. } = context.catalog.sequence(arguments[0].int() as Id)?;
     let last = arguments[1].int();
     if !(min..=max).contains(&&last) {

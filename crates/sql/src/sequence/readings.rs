@@ -68,7 +68,7 @@ pub fn position(context: &mut Context, row: &[Value]) -> Result<Position> {
     };
     // Another session's counts as unused, as does one that the role may not read, so that a list of every sequence's last value does not fail on it.
     if context.is_others_temporary(context.catalog.sequence(id.int() as Id)?.schema)
-        || context.check_sequence_rights(id.int() as Id, Allowed::SELECT | Allowed::USAGE).is_err()
+        || super::uses::admit(context, id.int() as Id, Allowed::SELECT | Allowed::USAGE).is_err()
     {
         return Ok((0, false));
     }

@@ -178,17 +178,29 @@ fn cells<'a>(call: &'a Call, first: usize) -> Result<Vec<values::Cell<'a>>> {
     (first..call.len()).map(|at| super::cell(call.get_raw(at))).collect()
 }
 
-/// `None` for a row that needs none.
-fn row_lock(call: &Call, locks: &Notes) -> Result<Option<Wanted>> {
+/// The lock, and the same by its [former name](Notes::name_in_use). `None` for a row that needs none.
+fn row_lock(call: &Call, locks: &Notes) -> Result<Option<(Wanted, Option<Wanted>)>> {
     let [table, strength, if_locked] =
         [0, 1, 2].map(|at| call.get_raw(at).as_i64().unwrap_or_default() as u32);
-    Ok(locks.target(table, cells(call, 3)?.into_iter()).map(|target| Wanted {
+    let wanted = |table, target| Wanted {
         table,
         target,
         mode: Mode::ON_ROWS[strength as usize],
         if_locked: [IfLocked::Wait, IfLocked::Skip, IfLocked::Fail][if_locked as usize],
         timeout: None,
-    }))
+    };
+    let mut cells = cells(call, 4)?.into_iter();
+    let mut former = cells.by_ref().take(key_of_lock(call) - 4);
+    let former = former.next().map(|_| {
+        let parent = call.get_raw(4).as_i64().unwrap_or_default() as u32;
+        wanted(parent, locks::Target::row(parent, former))
+    });
+    Ok(locks.target(table, cells).map(|target| (wanted(table, target), former)))
+}
+
+/// Where the key begins among the arguments, after the lock's former name.
+fn key_of_lock(call: &Call) -> usize {
+    4 + call.get_raw(3).as_i64().unwrap_or_default() as usize
 }
 
 fn text<'a>(call: &'a Call, at: usize) -> &'a str {
@@ -207,8 +219,8 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
     }
 
     scalar!(names::LOCK, volatile, |call, context| {
-        if let Some(wanted) = row_lock(call, &context.locks)? {
-            context.locks.want(wanted);
+        if let Some((wanted, former)) = row_lock(call, &context.locks)? {
+            context.locks.want_row(wanted, former);
         }
         Ok(true)
     });
@@ -218,9 +230,10 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
     }));
     scalar!(names::SPARE_PAGES, volatile, |_call, context| Ok(context.spare_pages));
     scalar!(names::SKIPS, volatile, |call, context| {
-        Ok(row_lock(call, &context.locks)?.is_some_and(|wanted| {
-            let key = || (3..call.len()).filter_map(|at| call.get(at).ok()).collect();
-            context.locks.skips(&wanted, Some(&|| locks::RowName { table: wanted.table, key: key() }))
+        Ok(row_lock(call, &context.locks)?.is_some_and(|(wanted, former)| {
+            let name = context.locks.name_in_use(wanted, former);
+            let key = || (key_of_lock(call)..call.len()).filter_map(|at| call.get(at).ok()).collect();
+            context.locks.skips(&name, Some(&|| locks::RowName { table: wanted.table, key: key() }))
         }))
     });
     for (name, flags) in [(names::CALL, steady), (names::CALL_VOLATILE, volatile)] {

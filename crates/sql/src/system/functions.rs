@@ -217,6 +217,7 @@ define("pg_row_is_full", &[Text], Bool, |_, it| Ok(crate::composite::split(it[0]
     define("setval", &[Oid, Int8, Bool], Int8, sequence::setval).optional(1).draws(),
     define("bucketbound_reserve", &[Oid, Int8, Int8], Text, sequence::reserve).draws(),
     Builtin { takes: None, ..define("bucketbound_set", &[Int8, Int8, Int8], Bool, sequence::set).draws() },
+    Builtin { takes: None, ..define("bucketbound_admits", &[Int8, Int8], Bool, sequence::uses::check) },
     define("bucketbound_covers", &[Oid, Int8, Int8], Bool, sequence::covers).draws(),
     advisory!("pg_advisory_lock", Void),
     advisory!("pg_advisory_lock_shared", Void),

@@ -15,6 +15,10 @@ CREATE VIEW compared AS SELECT email = 'ann@x' AS t0, 'ann@x' <> email AS t1, em
 CREATE VIEW written AS SELECT email = 'ann@x' AS t0, 'ann@x' <> email AS t1, email LIKE 'ann%' AS t2, email IN ('ann@x', 'b') AS t3, email NOT BETWEEN 'a' AND 'b' AS t4, email = ANY ('{ann@x}') AS t5, email IN (SELECT email FROM hidden) AS t6, email <> ALL (SELECT email FROM hidden) AS t7, email::text = 'ann@x' AS t8, extra -> 'a' AS a,
     extra IN ('a=>1', 'b=>2') AS b, email BETWEEN 'a' AND 'z'::text AS c
     FROM bills NATURAL JOIN orders;
+CREATE VIEW paired AS SELECT (email, id) = ('ann@x', 1) AS t0, ROW('ann@x', 1) <> ROW(email, id) AS t1, (email, id) > ('ann@x', 0) AS t2,
+    (email, id) IN (('ann@x', 1), ('b'::text, 1)) AS t3, (email, id) NOT IN (('b', 1), ('ann@x'::text, 1)) AS t4,
+    (email, id) BETWEEN ('ann@x', 0) AND ('ANN@X', 2) AS t5, (email, id) IN (SELECT *, 1 FROM hidden) AS t6,
+    (email, id) IN (SELECT * FROM (SELECT 'ann@x'::text, 1) s) AS t7, (email, id) = ANY (SELECT email, 1 FROM hidden) AS t8 FROM bills;
 CREATE VIEW grouped AS SELECT bills.*, count(*) FROM bills NATURAL JOIN orders GROUP BY bills.id;
 CREATE VIEW open_orders AS SELECT * FROM orders WHERE (id, id) > (0, 0);
 CREATE VIEW labelled (number) AS SELECT id FROM orders WHERE (id, id) > (0, 0) WITH CHECK OPTION;
@@ -27,7 +31,7 @@ CREATE POLICY shadowed ON docs AS RESTRICTIVE USING (NOT EXISTS (SELECT 1 FROM o
 CREATE POLICY by_email ON docs AS RESTRICTIVE USING (NOT EXISTS (SELECT 1 FROM hidden h WHERE h.email = docs.email));
 ALTER TABLE docs RENAME TO papers;
 -- Probes
-TABLE archived; TABLE spread; TABLE tested; TABLE listed; TABLE compared; TABLE written; TABLE grouped;
+TABLE archived; TABLE spread; TABLE tested; TABLE listed; TABLE compared; TABLE written; TABLE paired; TABLE grouped;
 INSERT INTO bills (id, email) VALUES (2, 'ANN@X') RETURNING flags, mask, is_anns;
 INSERT INTO open_orders VALUES (20) RETURNING id; INSERT INTO labelled VALUES (30) RETURNING number;
 SET ROLE clerk; SELECT id FROM papers;
