@@ -244,6 +244,7 @@ async fn adopt(host: &Host, location: &Location, bucket: &Bucket) -> anyhow::Res
     if let Some(format) = lost {
         tracing::warn!(format, "object {FORMAT_KEY} is missing, and is stored again");
         bucket.raise_format(format).await.map_err(anyhow::Error::msg)?;
+        protocol::upgrade::finish_again(bucket).await.map_err(anyhow::Error::msg)?;
     }
     let (format, key) = tokio::join!(bucket.adopt_format(), ClusterKey::adopt(bucket));
     format.map_err(anyhow::Error::msg)?;

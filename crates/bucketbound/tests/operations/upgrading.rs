@@ -149,6 +149,22 @@ async fn a_lost_format_is_stored_again_as_it_was() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_lost_format_does_not_undo_an_upgrade_that_no_node_has_seen() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    cluster.node(0).set_variable(IS_NEXT, true);
+    cluster.node(0).restart(Cache::Kept).await?;
+    let is_ready = async || Ok(printed(&cluster, &["upgrade", NEXT]).await?.contains("Every node can read"));
+    eventually("the killed node's log is sealed", is_ready).await?;
+    cluster.node(0).pause().await;
+    printed(&cluster, &["upgrade", "--finish", NEXT]).await?;
+    bucket_of(&cluster)?.delete(vec![format::FORMAT_KEY.into()]).await;
+    cluster.node(0).restart(Cache::Kept).await?;
+    assert_eq!(shown(&cluster).await?["format"], format::newest() + 1);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_backup_holds_no_moment_of_a_newer_format_than_its_own() -> Result<()> {
     const TARGET: &str = "s3://bucketbound/backup";
     let dir = tempfile::tempdir()?;

@@ -48,6 +48,15 @@ pub async fn unsealed(bucket: &Bucket) -> Vec<Unsealed> {
     join_all(marks::read(listed).into_iter().map(look)).await.into_iter().flatten().collect()
 }
 
+/// For a bucket that had lost its format: finishes the upgrade that its bar shows, if this build can.
+pub async fn finish_again(bucket: &Bucket) -> Result<(), String> {
+    let format = bucket::format::newest();
+    if bucket.get(&keys::bar(format)).await.is_some() {
+        finish(bucket, format).await?;
+    }
+    Ok(())
+}
+
 /// Makes `format` the active one, or gives the nodes that stand in the way. If any is there from the start, nothing changes.
 pub async fn finish(bucket: &Bucket, format: u8) -> Result<Vec<Unsealed>, String> {
     let in_the_way =

@@ -177,6 +177,7 @@ fn a_dropped_publication_does_not_limit_the_size_of_a_write() {
 fn no_change_passes_however_many_other_publications_come_and_go() {
     let each = |count, sql: &str| String::from_iter((0..count).map(|n| sql.replace('#', &n.to_string())));
     let (create, drop) = ("CREATE PUBLICATION other#;", "DROP PUBLICATION other#;");
+    let alter = "ALTER PUBLICATION other# SET (publish = 'insert');";
     let outbox = "INSERT INTO dues VALUES (5); DELETE FROM dues";
     for (before, between, expected) in [
         (String::new(), each(8, &[create, drop].concat()) + outbox, "42704"),
@@ -184,6 +185,7 @@ fn no_change_passes_however_many_other_publications_come_and_go() {
         (String::new(), each(30, &[create, drop, "COMMIT;"].concat()) + outbox, "42704"),
         (each(30, create), each(30, drop) + outbox, "42704"),
         (each(30, create), each(30, drop) + &each(30, create), "0"),
+        (each(30, create), each(30, drop) + &each(30, &[create, alter].concat()), "0"),
     ] {
         for start in [[PUBLISH, CREATE], [CREATE, PUBLISH]] {
             on_one_node(100 * SECOND, async |cluster| {

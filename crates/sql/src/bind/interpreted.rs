@@ -468,7 +468,7 @@ impl<'a> Binder<'a> {
         let outputs = fields.iter().map(|field| field.value.clone().into_scalar()).collect();
         let (early_calls, late_calls) = self.interpreted.split_at(early_calls);
         let mut late_calls = late_calls.iter().filter_map(|&id| self.catalog.object(id)?.as_function());
-        let may_wait = (self.reads.len() == early_reads && late_calls.all(|it| it.volatility != 's'))
+        let may_wait = (self.reads.len() == early_reads && late_calls.all(|it| it.volatility == 'v'))
             && (self.reads_afresh.is_empty() && !has_volatile(self.catalog, early_calls))
             && !self.tries_advisory_lock;
         Ok((

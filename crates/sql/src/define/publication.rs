@@ -109,7 +109,8 @@ impl Definer<'_> {
         let first = all.partition_point(|it| !it.is_trace());
         if let Some(own) = all.iter().position(|it| it.name == trace) {
             all.remove(own);
-        } else if all.len() - first > MOST_TRACES {
+        } else if matches!(change, Change::Create(..) | Change::Rename(_)) && all.len() - first > MOST_TRACES
+        {
             Event::note_forgotten(all.remove(first), &mut self.runner.connection.context().owed.rows)?;
         }
         Ok(())

@@ -66,3 +66,10 @@ SELECT told()
 CREATE FUNCTION highest() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT max(n) FROM t); END $$
 DO $$ DECLARE r record; BEGIN FOR r IN SELECT highest() FROM t WHERE n < 4 LOOP INSERT INTO t VALUES (r.highest + 1); END LOOP; END $$
 SELECT highest()
+
+## a function that is not volatile never sees a loop's writes (connected to it)
+CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 4); CREATE TABLE log (n int); CREATE TABLE seen (size int)
+CREATE FUNCTION note(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN INSERT INTO log VALUES (n); RETURN n; END $$
+CREATE FUNCTION size(x int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM t); END $$
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n, size(note(n)) v FROM t LOOP DELETE FROM t WHERE n = r.n; INSERT INTO seen VALUES (r.v); END LOOP; END $$
+SELECT size FROM seen ORDER BY 1
