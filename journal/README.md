@@ -195,6 +195,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 |---|---|---|
 | committing | [An UPDATE without RETURNING puts no ids in order](bug-a-blind-update-puts-no-ids-in-order.md) | open |
 | committing | [A claim through a join conflicted, and other claims stored wrong bills](bug-a-claim-through-a-join-conflicts.md) | open |
+| committing | [A payment was refused for 20 s beside large transactions](bug-a-payment-kept-depending-on-aborted-ones.md) | open |
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
 | committing | [Locks missed rows, and waits for them failed](bug-locks-missed-rows-and-waits-failed.md) | open |
 | committing | [Refusals and delays that came with other fixes](bug-new-refusals-after-fixes.md) | open |
@@ -217,14 +218,15 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [Two merchants' oids can overlap](bug-small-differences-that-give-no-error.md) | open |
 | sql | [The catalogs and grants are wrong in some details](bug-the-catalogs-and-grants-are-wrong-in-details.md) | open |
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
-| sessions | [A vanished client kept its locks for a quarter of an hour](bug-a-vanished-client-kept-its-locks.md) | open |
 | sessions | [A table is redefined under its session's cursor](bug-a-table-is-redefined-under-a-cursor.md) | open |
+| sessions | [A vanished client kept its locks for a quarter of an hour](bug-a-vanished-client-kept-its-locks.md) | open |
 | sessions | [An advisory key cannot be taken in both ways](bug-an-advisory-key-is-taken-in-two-ways.md) | open |
 | sessions | [Debezium's incremental snapshot skipped a busy table](bug-debezium-skipped-a-busy-table.md) | open |
 | sessions | [Debezium's incremental snapshot ends with its connection](bug-debeziums-snapshot-ends-with-its-connection.md) | open |
 | sessions | [`RETURNING` takes no lock before a COMMIT that is never reached](bug-returning-takes-no-lock-before-an-unreached-commit.md) | open |
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
+| testing | [Finds of the last check that were not traced](bug-untraced-finds-of-the-last-check.md) | open |
 
 ## Fixed bugs
 
@@ -560,8 +562,8 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [Reruns on a busy database wait over 10 s for an answer](bug-reruns-queue-for-ten-seconds.md) | fixed |
 | sessions | [`RESET ROLE` came too late for a deferred trigger](bug-reset-role-came-too-late-for-a-deferred-trigger.md) | fixed |
 | sessions | [RETURNING locks nothing before an advisory lock in a first query](bug-returning-in-a-first-query-locks-nothing.md) | fixed |
-| sessions | [`RETURNING` took no lock after COMMIT AND CHAIN](bug-returning-took-no-lock-after-a-chain.md) | fixed |
 | sessions | [RETURNING locked nothing in a pipeline after an unnamed COMMIT](bug-returning-locked-nothing-after-an-unnamed-commit.md) | fixed |
+| sessions | [`RETURNING` took no lock after COMMIT AND CHAIN](bug-returning-took-no-lock-after-a-chain.md) | fixed |
 | sessions | [ROLLBACK TO dropped writes from before its savepoint](bug-rollback-to-dropped-earlier-writes.md) | fixed |
 | sessions | [The end of a session dropped a lasting schema](bug-session-drops-another-schema.md) | fixed |
 | sessions | [SKIP LOCKED gave two workers the same job](bug-skip-locked-gave-two-workers-one-job.md) | fixed |

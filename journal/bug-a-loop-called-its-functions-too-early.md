@@ -19,8 +19,8 @@ All calls still come first if SQLite makes one of them, or if what follows the g
 
 - The call is in a subquery, a view, `WITH`, `CASE`, `coalesce`, `AND`, `OR`, `ANY` or `ALL`, or a field is taken from its result.
 - It is in `WHERE`, unless the query only picks rows of one table and has a call in its select list too.
-- The query has `DISTINCT` or `OFFSET`, sorts by a column's number, or tries an advisory lock.
-- The call is an argument of a `STABLE` function.
+- The query has `UNION`, `DISTINCT` or `OFFSET`, sorts by a column's number, or tries an advisory lock.
+- The call is an argument of a `STABLE` or `IMMUTABLE` function. At first the latter waited too, and an independent test, run by a model, had one see the body's writes.
 
 So do `nextval`, and a function of one query in SQL that is alone in the select list.
 

@@ -10,3 +10,5 @@ It now reads the heartbeats first, and stores the newest format that any of them
 `cluster/key` would not do as evidence, since it keeps the format in which it was made. A bucket that no node has served, such as a backup, still gets the node's own format.
 
 The test is `a_lost_format_is_stored_again_as_it_was`.
+
+An independent test of this fix, run by a model, lost the object after `--finish` on a stopped cluster, which then went back to format 12. A node that finds the bar finishes the upgrade again: `a_lost_format_does_not_undo_an_upgrade_that_no_node_has_seen`.

@@ -11,3 +11,5 @@ The transaction that forgets a trace now logs an event in that trace's name. A s
 A trace is now forgotten only when a new name is taken. Otherwise, dropping nine publications and making them again would have stopped a stream. Traces and publications together stay within 109.
 
 The test is `no_change_passes_however_many_other_publications_come_and_go`.
+
+An independent test of this fix, run by a model, found that an `ALTER PUBLICATION` forgot a trace too. Only a creation or a rename does, and that test has the case.

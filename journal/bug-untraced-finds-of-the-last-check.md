@@ -1,0 +1,20 @@
+# Finds of the last check that were not traced
+
+Kind: bug. Area: testing. Status: open.
+
+Independent tests of bf7107f3 and of the fixes after it, run by models, saw these. The first two were repeated with a control, and most others were seen once. No fix has been tried, and none has a test.
+
+| What happened | Lead |
+|---|---|
+| In `FOR r IN SELECT nextval('s'), f(currval('s')) FROM t`, each call of `f` got the same value | a3d88760 does it too. The arguments are gathered apart from the other columns |
+| A transaction that was open at a `REVOKE` went on reading that table as of its snapshot | Rights are read from the snapshot. Sequences ask the present instead |
+| A `FOR UPDATE` loop ran its body for rows that the body had deleted | All rows are gathered first |
+| `information_schema.columns` named columns that the role had no grant on | |
+| A lost segment that held `pg_access` stopped every `DROP DATABASE` | |
+| `backup --shallow` left a record that had been cut short, and `verify` then failed | Only a full run mends records |
+| `import` refused an index whose function relies on the search path | |
+| PostgreSQL's dumps of views with `interval '1' month`, or with a variadic call, were refused | The original views are accepted |
+| A `GRANT` to 250 roles got 0A000, where 150 worked | |
+| A `FOR UPDATE` over a range got 40001 when a matching row came during a later wait | |
+| Open transactions got 40001 after clean stops, also between the two releases after `CREATE TABLE` or `NOTIFY` | |
+| Rows went 31 minutes after `VACUUM FULL`, of 30 | The purge begins after 30 |
