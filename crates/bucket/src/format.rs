@@ -21,7 +21,7 @@ use crate::{
 /// Holds nothing but its envelope, whose header means the same in every format.
 pub const FORMAT_KEY: &str = "cluster/format";
 /// Raised by each release that changes what is stored, or what peers send each other.
-const NEWEST: u8 = 13;
+const NEWEST: u8 = 14;
 /// Builds of earlier formats cannot run beside others. A cluster in one of those is converted when a node starts.
 pub const OLDEST_WRITTEN: u8 = 12;
 pub const OLDEST_READ: u8 = 9;
