@@ -10,7 +10,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use sql::{Answer, Description, Limits, Statement};
-use values::{SqlError, SqlState};
+use values::{Halt, SqlError, SqlState};
 
 use crate::{Cancel, Feed, Inquiry, Listener, Report};
 
@@ -76,15 +76,9 @@ impl Terms {
     }
 }
 
-/// How the message of a 40001 ends if the transaction's answers have gone out of date.
-pub const CONFLICT: &str = "another transaction changed what this one had read";
-
-/// How it ends if the request is older than its node's incarnation. No later try of that request can succeed.
-pub const OUTLIVED: &str = "its node was replaced while the request waited";
-
 /// Whether a step that does no harm if it is made twice is worth another try within the same request.
 pub fn may_pass(error: &SqlError) -> bool {
-    [SqlState::RETRY, SqlState::OUTCOME_UNKNOWN].contains(&error.state) && !error.message.ends_with(OUTLIVED)
+    [SqlState::RETRY, SqlState::OUTCOME_UNKNOWN].contains(&error.state) && error.halt != Some(Halt::Outlived)
 }
 
 pub(crate) fn run_it_again(cause: &str) -> SqlError {
@@ -98,8 +92,8 @@ pub(crate) fn unanswered(database: &str) -> SqlError {
 
 pub fn is_conflict(error: &SqlError) -> bool {
     // A drop is planned on whether the cluster has any roles yet.
-    let has_roles_now = || error.message == sql::created_meanwhile(crate::roles::ROLES_DATABASE).message;
-    error.state == SqlState::RETRY && (error.message.ends_with(CONFLICT) || has_roles_now())
+    error.halt == Some(Halt::Conflict)
+        || *error == sql::created_meanwhile(crate::roles::ROLES_DATABASE)
         || sql::asking::Question::in_error(error).is_some()
 }
 

@@ -36,9 +36,7 @@ mod wire;
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 pub use audit::AuditKeeper;
-pub use backend::{
-    Backend, CONFLICT, Ending, OUTLIVED, Outcome, Reads, Routed, Terms, Transaction, may_pass,
-};
+pub use backend::{Backend, Ending, Outcome, Reads, Routed, Terms, Transaction, may_pass};
 pub use cancel::{Cancel, Interrupt};
 pub use feed::{Commit, Feed, PATIENCE, Scope, Window, slot_is_lost};
 use host::{Debts, Host, TenantThreads};

@@ -70,6 +70,7 @@ pub fn timed_out() -> SqlError {
 pub fn writes_too_much() -> SqlError {
     let message = format!("transaction writes over {} MiB", pages::MAX_WRITTEN_BYTES >> 20);
     SqlError::new(SqlState::LIMIT_EXCEEDED, message)
+        .with_halt(values::Halt::WritesTooMuch)
         .with_hint("Work in batches, with LIMIT or a range of keys.")
 }
 

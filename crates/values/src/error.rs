@@ -151,6 +151,22 @@ pub struct SqlError {
     pub hint: Option<String>,
     /// Boxed because few errors have any, and every `Result` pays for the size.
     pub details: Option<Box<Details>>,
+    /// Code goes by this and by the state. The message is for people, and RAISE can spell any.
+    #[serde(skip)]
+    pub halt: Option<Halt>,
+}
+
+/// Why the cluster itself has stopped a transaction, where that decides what is done next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Halt {
+    /// It went by something that is out of date. Nothing was committed, and another run may succeed.
+    Conflict,
+    /// The request is older than its node's incarnation, so no later try of it can succeed.
+    Outlived,
+    /// It was not committed, but its `setval` may yet take effect.
+    SetvalInDoubt,
+    /// It writes more pages than a transaction may keep in memory.
+    WritesTooMuch,
 }
 
 /// The optional fields of an error message.
@@ -232,7 +248,11 @@ macro_rules! fail {
 
 impl SqlError {
     pub fn new(state: SqlState, message: impl Into<String>) -> Self {
-        Self { state, message: abridged(message.into()), hint: None, details: None }
+        Self { state, message: abridged(message.into()), hint: None, details: None, halt: None }
+    }
+
+    pub fn with_halt(self, halt: Halt) -> Self {
+        Self { halt: Some(halt), ..self }
     }
 
     pub fn with_hint(self, hint: impl Into<String>) -> Self {

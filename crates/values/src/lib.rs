@@ -33,7 +33,7 @@ pub use cast::{Coercion, can_cast, cast, common_type};
 pub use cell::{Cell, Collation};
 pub use codec::utf8;
 pub use env::Env;
-pub use error::{Details, Level, Notice, Phase, Result, SqlError, SqlState, abridged};
+pub use error::{Details, Halt, Level, Notice, Phase, Result, SqlError, SqlState, abridged};
 pub use functions::{
     EXTENSIONS, Extension, function, integer::Arithmetic, is_set_function, is_strict, operator, overloads,
     partition_hash, quote_identifier, set_function,

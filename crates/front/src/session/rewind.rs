@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use values::{Result, SqlError, SqlState};
+use values::{Halt, Result, SqlError, SqlState};
 
 use super::{Origin, Position, Session, savepoint::Savepoint, transaction::Status};
 use crate::{Backend, settings::Values, wire::Frame};
@@ -46,11 +46,13 @@ pub fn concerns_them_all(error: &SqlError) -> bool {
 /// For a call that could not have committed. The messages after it need not end its block, so they are not [`InDoubt`].
 pub fn setval_in_doubt() -> SqlError {
     let message = "the transaction was not committed, but its setval may yet take effect";
-    SqlError::new(SqlState::OUTCOME_UNKNOWN, message).with_hint("Read the sequence before you run it again.")
+    SqlError::new(SqlState::OUTCOME_UNKNOWN, message)
+        .with_halt(Halt::SetvalInDoubt)
+        .with_hint("Read the sequence before you run it again.")
 }
 
 pub fn may_have_committed(error: &SqlError) -> bool {
-    error.state == SqlState::OUTCOME_UNKNOWN && *error != setval_in_doubt()
+    error.state == SqlState::OUTCOME_UNKNOWN && error.halt != Some(Halt::SetvalInDoubt)
 }
 
 impl<B: Backend> Session<'_, B> {

@@ -175,7 +175,10 @@ impl Overlay {
                 return Outcome { error: Some(SqlError::new(state, "injected")), ..outcome };
             }
             Some(Fault::Conflict) => {
-                return Outcome { error: Some(SqlError::new(SqlState::RETRY, front::CONFLICT)), ..outcome };
+                return Outcome {
+                    error: Some(SqlError::new(SqlState::RETRY, "injected").with_halt(values::Halt::Conflict)),
+                    ..outcome
+                };
             }
             Some(Fault::Hang) => return Outcome { error: Some(cancel.wait().await.clone()), ..outcome },
             Some(Fault::CommitLate) => drop(cancel.wait().await),

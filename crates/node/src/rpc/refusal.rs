@@ -4,7 +4,7 @@ use pages::Miss;
 use protocol::{IncarnationId, ShardId};
 use serde::{Deserialize, Serialize};
 use sql::Shortage;
-use values::{SqlError, SqlState};
+use values::{Halt, SqlError, SqlState};
 
 use super::plan::Heat;
 
@@ -57,7 +57,7 @@ impl From<Need> for Refusal {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Cause {
-    #[error("{}", front::CONFLICT)]
+    #[error("another transaction changed what this one had read")]
     Conflict,
     #[error("it depended on a transaction that was aborted")]
     Rewound,
@@ -89,8 +89,18 @@ pub enum Cause {
     #[error("a request waited for too long")]
     Overdue,
     /// It arises at the client's node, and is never sent to a peer.
-    #[error("{}", front::OUTLIVED)]
+    #[error("its node was replaced while the request waited")]
     Outlived,
+}
+
+impl Cause {
+    fn halt(self) -> Option<Halt> {
+        match self {
+            Self::Conflict => Some(Halt::Conflict),
+            Self::Outlived => Some(Halt::Outlived),
+            _ => None,
+        }
+    }
 }
 
 impl From<Cause> for Refusal {
@@ -152,7 +162,8 @@ impl Refusal {
         };
         match self {
             Self::Retry(cause, _) => {
-                SqlError::new(SqlState::RETRY, format!("the transaction was not committed: {place}{cause}"))
+                let message = format!("the transaction was not committed: {place}{cause}");
+                SqlError { halt: cause.halt(), ..SqlError::new(SqlState::RETRY, message) }
                     .with_hint("Run it again.")
             }
             Self::Unknown(cause, _) => SqlError::new(

@@ -87,7 +87,7 @@ impl LocalTransactions {
         };
         error.is_some_and(|error| {
             error.state == SqlState::OUT_OF_MEMORY
-                || error.message == sql::writes_too_much().message
+                || error.halt == Some(values::Halt::WritesTooMuch)
                 || sql::is_from_sorting(error)
         }) && is_lone_copy(part)
             && goal == Goal::Commit

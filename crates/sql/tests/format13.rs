@@ -1,0 +1,38 @@
+//! What an owner answers while format 13 is active, byte for byte. The active format is the process's, so this file has one test.
+//!
+//! Each line of `format13.txt` was recorded by release 0.2.0: a statement, its answer, and that answer's digest and outline.
+
+#[allow(dead_code)]
+mod support;
+
+use sql::{Answer, Statement};
+use support::{Database, attempt, options};
+
+const SCHEMA: &str = "CREATE TABLE entries (id serial PRIMARY KEY, cents int CHECK (cents > 0)); \
+    INSERT INTO entries (cents) VALUES (1), (2); \
+    CREATE FUNCTION judge() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN NULL; END $$; \
+    CREATE CONSTRAINT TRIGGER judge AFTER INSERT ON entries DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION judge(); \
+    CREATE FUNCTION busy(fails bool) RETURNS refcursor LANGUAGE plpgsql AS $$ DECLARE c refcursor := 'c'; BEGIN \
+      RAISE NOTICE 'drew %', nextval('entries_id_seq'); PERFORM set_config('app.kept', 'yes', false); \
+      BEGIN PERFORM set_config('app.undone', 'no', false); RAISE 'undone'; EXCEPTION WHEN OTHERS THEN RAISE WARNING 'caught'; END; \
+      OPEN c FOR SELECT id FROM entries ORDER BY id; IF fails THEN RAISE 'failed' USING DETAIL = 'as asked'; END IF; RETURN c; END $$";
+
+#[test]
+fn answers_are_those_of_the_last_release() {
+    let mut database = Database::new();
+    assert!(!database.run(SCHEMA).contains("ERROR"));
+    for line in include_str!("format13.txt").lines() {
+        let fields = Vec::from_iter(line.split(' ').map(|it| hex::decode(it).unwrap()));
+        let [sent, answered, digest, outline] = &fields[..] else { panic!("a line has four fields") };
+        let statement: Statement = postcard::from_bytes(sent).unwrap();
+        let text = statement.template.clone();
+        assert_eq!(postcard::to_stdvec(&statement).unwrap(), *sent, "{text}");
+        let mut run = attempt(&database.engine, &database.image, &[statement], &options(false)).unwrap();
+        let theirs: Answer = postcard::from_bytes(answered).unwrap();
+        for answer in [run.answers.remove(0), theirs] {
+            assert_eq!(postcard::to_stdvec(&answer).unwrap(), *answered, "{text}");
+            assert_eq!(answer.digest()[..], *digest, "{text}");
+            assert_eq!(answer.outline().unwrap()[..], *outline, "{text}");
+        }
+    }
+}
