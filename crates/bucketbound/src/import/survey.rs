@@ -17,6 +17,8 @@ use super::{
 };
 use crate::client::{Connection, printable};
 
+const UNBUILT_METHODS: [&str; 4] = ["gin", "gist", "spgist", "brin"];
+
 /// A schema or a database of the source, which is to become a database.
 #[derive(Default)]
 pub struct Tenant {
@@ -98,6 +100,14 @@ impl Tenant {
 
     fn define(&mut self, statement: &Statement, sql: String, follows_rows: bool) {
         self.definitions.add(statement, sql, follows_rows);
+        if statement.begins("create index")
+            && let Some(name) = statement.name(2)
+            && let Some(method) = UNBUILT_METHODS.iter().find(|it| statement.has(&format!("using {it}")))
+        {
+            self.notes.push(format!(
+                "index {name} will be recorded but not built, since it is USING {method}: queries will not use it"
+            ));
+        }
         if statement.begins("create materialized view")
             && let Some((schema, name)) = statement.subject()
             && let Some(view) = self.filled_views.iter().find(|it| it.schema == schema && it.name == name)

@@ -141,6 +141,25 @@ async fn all_that_would_be_refused_is_listed_and_nothing_is_imported() -> Result
 }
 
 #[tokio::test]
+async fn an_index_that_is_not_built_is_noted_and_shown_as_invalid() -> Result<()> {
+    let both = Move::start().await?;
+    both.there(
+        "CREATE SCHEMA m1; CREATE TABLE m1.t (id int PRIMARY KEY, about jsonb, during int4range, EXCLUDE USING gist (during WITH &&));
+         CREATE INDEX by_about ON m1.t USING gin (about); CREATE INDEX by_block ON m1.t USING brin (id);
+         CREATE INDEX by_hash ON m1.t USING hash (id)",
+    )
+    .await?;
+    for flags in ["--schemas m1 --check", "--schemas m1"] {
+        let ended = both.import(flags).await.exits(0).says("index by_about will be recorded but not built");
+        assert!(!ended.says("by_block").stdout.contains("by_hash"));
+    }
+    let invalid =
+        "SELECT relname FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE NOT indisvalid ORDER BY 1";
+    assert_eq!(both.here("m1", invalid).await?, "by_about,by_block");
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_finished_import_is_compared_but_never_replaced() -> Result<()> {
     let both = Move::with_merchants(4).await?;
     both.import("--schemas m*").await.exits(0);

@@ -88,10 +88,13 @@ impl Binder<'_> {
             (_, [relation]) if let Some(&(_, own, indexes)) = SIZES.iter().find(|(own, ..)| *own == name) => {
                 let which = [own, indexes].map(|counts| Typed::constant(counts.into(), Type::Bool));
                 let trees = self.builtin("pg_stored_as", [&[relation.clone()][..], &which].concat())?.sql;
+                // Every index takes room, so a root that is a leaf counts for the rows and for the key.
+                let times = "iif(tree.key = 'all', 1, (tree.key <> 'key' AND pagetype <> 'internal') \
+                             + (tree.key <> 'rows' AND (pagetype = 'internal' OR stat.path = '/')))";
                 // SQLite finds its own tables under any schema, and a client's namesake only under `main`.
                 let size = format!(
-                    "(SELECT coalesce(sum(pgsize), 0) FROM json_each({trees}) tree \
-                     CROSS JOIN temp.dbstat stat ON stat.name = tree.value AND aggregate = 1)"
+                    "(SELECT coalesce(sum(pgsize * {times}), 0) FROM json_each({trees}) tree \
+                     CROSS JOIN temp.dbstat stat ON stat.name = tree.value)"
                 );
                 self.stable(format!("iif({trees} IS NULL, NULL, {size})"), Type::Int8)
             }

@@ -176,6 +176,11 @@ impl Context {
         self.catalog.check_reachable(self.catalog.sequence(id)?.schema, self.temporary_schema())
     }
 
+    /// Whether the catalogs are being read as pg_dump reads them.
+    pub fn is_dumped(&self) -> bool {
+        self.is_read_only && self.search_path().is_empty()
+    }
+
     /// The entries of the search path that exist.
     pub fn search_path(&self) -> Vec<&str> {
         match &self.naming.session {

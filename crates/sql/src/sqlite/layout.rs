@@ -6,7 +6,7 @@
 use values::{Cell, Type};
 
 use crate::{
-    catalog::{Id, PUBLIC_ID, Table},
+    catalog::{Id, Index, PUBLIC_ID, Table},
     syntax,
 };
 
@@ -61,6 +61,11 @@ pub fn locator(table: &Table) -> Vec<usize> {
         .unwrap_or_else(|| [table.columns.len()].into_iter().chain(all).collect())
 }
 
+/// The primary key, if the rows lie in its order. It then has no tree of its own.
+pub fn clustering_key(table: &Table) -> Option<&Index> {
+    table.primary_key().filter(|_| !table.is_partitioned())
+}
+
 /// The types of a row's values.
 pub fn row_types(table: &Table) -> Vec<Type> {
     let rowid = (table.primary_key().is_none() || table.is_partitioned()).then_some(Type::Int8);
@@ -77,9 +82,7 @@ pub fn create_table(definition: &Table) -> String {
     let mut parts: Vec<_> =
         (0..definition.columns.len()).map(|at| column_definition(definition, at)).collect();
     let mut options = "";
-    if let Some(key) =
-        definition.primary_key().filter(|_| !definition.is_partitioned()).and_then(|index| index.columns())
-    {
+    if let Some(key) = clustering_key(definition).and_then(Index::columns) {
         let ty = |position: usize| definition.columns[position].ty;
         if !matches!(key[..], [only] if ty(only).storage() == "INTEGER") {
             options = " WITHOUT ROWID";

@@ -346,18 +346,33 @@ Ok(describer.constraint(id(arguments)).or_else(|| super::objects::domain_constra
         }
         Ok(format!("{} {}", (size + size.signum()) / 2, units[0]).into())
     }),
-    // The names of the b-trees that hold a relation's own rows, or its indexes', or both, as a JSON list.
+    // The b-trees that hold a relation's own rows, or its indexes', or both. In this JSON object each is a value, and its
+    // name says which of its pages count. A clustered table is one tree: its `rows`, and above them its `key`.
     define("pg_stored_as", &[Oid, Bool, Bool], Text, |context, it| {
-        let names = match context.catalog.find_id(id(it)) {
+        let (own, with_indexes) = (it[1].bool(), it[2].bool());
+        let mut trees = Vec::new();
+        match context.catalog.find_id(id(it)) {
             Some(Relation::Table(table)) => {
-                let indexes = table.indexes.iter().filter(|_| it[2].bool()).map(|index| layout::index(index.id));
-                it[1].bool().then(|| layout::table(table)).into_iter().chain(indexes).collect()
+                let part = match (layout::clustering_key(table), own, with_indexes) {
+                    (Some(_), true, true) => Some("both"),
+                    (Some(_), true, false) => Some("rows"),
+                    (Some(_), false, _) => Some("key"),
+                    (None, ..) => own.then_some("all"),
+                };
+                trees.extend(part.map(|part| (part, layout::table(table))));
+                if with_indexes {
+                    trees.extend(table.indexes.iter().map(|index| ("all", layout::index(index.id))));
+                }
             }
-            Some(Relation::Index(_, index)) if it[1].bool() => vec![layout::index(index.id)],
+            Some(Relation::Index(table, index)) if own => trees.push(match layout::clustering_key(table) {
+                Some(key) if key.id == index.id => ("key", layout::table(table)),
+                _ => ("all", layout::index(index.id)),
+            }),
             None if !table::ALL.iter().any(|table| table.oid == id(it)) => return Ok(Value::Null),
-            _ => Vec::new(),
-        };
-        Ok(format!("[{}]", names.join(",")).into())
+            _ => {}
+        }
+        let members = Vec::from_iter(trees.iter().map(|(part, tree)| format!("\"{part}\":{tree}")));
+        Ok(format!("{{{}}}", members.join(",")).into())
     })
     .of_relation(),
     define("pg_last_value", COUNTER, Int8, |context, it| Ok(readings::position(context, it)?.0.into())).takes_nulls(),

@@ -136,11 +136,10 @@ row![oid: own.relation, relname: &object.name, relnamespace: object.schema, relt
         rows: |context| {
             indexes(context)
                 .map(|(table, own)| {
-                    [
-                        index(context, table, own),
-                        row![indisvalid: !table.partitioning.incomplete.contains(&own.id)],
-                    ]
-                    .concat()
+                    // No query can use one that is only recorded. But pg_dump would lose the definition of an invalid one.
+                    let is_of_use = own.method.is_built() || own.is_constraint() || context.is_dumped();
+                    let is_valid = is_of_use && !table.partitioning.incomplete.contains(&own.id);
+                    [index(context, table, own), row![indisvalid: is_valid]].concat()
                 })
                 .collect()
         },

@@ -31,7 +31,7 @@ pub const TABLES: &[Table] = &[
                     pubinsert: inserts, pubupdate: updates, pubdelete: deletes, pubtruncate: truncates]
             };
             // pg_dump would write one of the fleet without its databases, and once restored that would send nothing.
-            let is_dumped = context.is_read_only && context.search_path().is_empty();
+            let is_dumped = context.is_dumped();
             context
                 .catalog
                 .publications

@@ -4,6 +4,20 @@ CREATE TABLE pragma_page_count (n int); CREATE TABLE pragma_freelist_count (n in
 INSERT INTO t VALUES (1); INSERT INTO dbstat VALUES ('t', 1, 5)
 SELECT pg_relation_size('t') > 5, pg_total_relation_size('dbstat') > 5, pg_database_size(current_database()) > 5
 
+## Tables that are renamed to the names of SQLite's own (connected to it)
+CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (name text PRIMARY KEY, value int); CREATE TABLE c (id int); CREATE TABLE d (id int UNIQUE)
+INSERT INTO a VALUES (1); INSERT INTO b VALUES ('a', 1); INSERT INTO c VALUES (1); INSERT INTO d VALUES (1)
+ALTER TABLE a RENAME TO dbstat; ALTER TABLE b RENAME TO json_each; ALTER TABLE c RENAME TO pragma_page_count; ALTER TABLE d RENAME TO sqlite_schema
+SELECT t, pg_table_size(t) > 0, pg_indexes_size(t) > 0 FROM unnest('{dbstat,json_each,pragma_page_count,sqlite_schema}'::text[]) t ORDER BY 1
+SELECT pg_database_size(current_database()) > 5, (SELECT count(*) FROM sqlite_schema)
+
+## A primary key takes room (connected to it)
+CREATE TABLE t (id int PRIMARY KEY, n int UNIQUE); INSERT INTO t VALUES (0, 0)
+SELECT pg_relation_size('t_pkey') > 0, pg_relation_size('t') > 0, pg_total_relation_size('t') = pg_table_size('t') + pg_indexes_size('t')
+INSERT INTO t SELECT n, n FROM generate_series(1, 5000) n
+SELECT pg_relation_size('t_pkey') > 0, pg_indexes_size('t') = pg_relation_size('t_pkey') + pg_relation_size('t_n_key'),
+  pg_total_relation_size('t') = pg_table_size('t') + pg_indexes_size('t')
+
 ## Parameters that have the names of system columns (connected to it)
 CREATE TABLE t (id int PRIMARY KEY, x int); INSERT INTO t VALUES (1, 20)
 CREATE FUNCTION span_of(xmin int, xmax int) RETURNS int LANGUAGE sql AS 'SELECT xmax - xmin'
