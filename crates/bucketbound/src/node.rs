@@ -75,6 +75,9 @@ pub struct Args {
     /// Snapshot and delete as early as the rules allow, for testing them
     #[arg(long, hide = true, env = "BUCKETBOUND_COLLECT_EAGERLY")]
     collect_eagerly: bool,
+    /// Store every new table apart from its primary key, for testing that layout
+    #[arg(long, hide = true, env = "BUCKETBOUND_ONLY_HEAPS")]
+    only_heaps: bool,
     /// How long a changed database waits for its snapshot, to shorten benchmarks
     #[arg(long, hide = true, env = "BUCKETBOUND_SNAPSHOT_AFTER", value_parser = units::duration)]
     snapshot_after: Option<Duration>,
@@ -86,6 +89,9 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     allocator::tune_for_node(args.memory);
+    if args.only_heaps {
+        sql::make_every_table_a_heap();
+    }
     let mut stop = std::pin::pin!(stop_signal()?);
     let monitored = http::Slot::default();
     if let Some(address) = &args.http_listen {

@@ -81,6 +81,12 @@ pub struct Table {
     /// The columns in which ANALYZE found only a few values.
     #[serde(deserialize_with = "format::since::<7, _, _>")]
     pub categories: Vec<(usize, Variety)>,
+    /// Its rows lie in the order in which they came, although it has a primary key. That key is an index like any other.
+    #[serde(
+        deserialize_with = "format::since::<8, _, _>",
+        skip_serializing_if = "format::is_before::<8, _>"
+    )]
+    pub is_heap: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -363,8 +369,14 @@ impl Catalog {
             && self.schemas.iter().all(|schema| schema.id == PUBLIC_ID)
     }
 
+    /// The oldest that holds all of it. So it follows from the contents alone, and the last release reads all that it could
+    /// have defined itself.
+    fn format(&self) -> u8 {
+        if self.tables.iter().any(|table| table.is_heap) { 8 } else { format::OLDEST_WRITTEN }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = postcard::to_extend(self, vec![format::NEWEST]).expect("plain data serializes");
+        let mut bytes = format::write(self.format(), self);
         bytes.extend(self.new_labels.iter().flat_map(|id| id.to_le_bytes()));
         bytes
     }

@@ -51,7 +51,7 @@ pub fn check_integrity(path: &Path) -> Vec<String> {
 
 /// Rids the schema of our collations and functions, without which no other program could read a
 /// table keyed by NUMERIC, or change one with an index on an expression. Such indexes are dropped,
-/// and counted. Such tables are copied into SQLite's own order. Every lasting row stays as it is,
+/// and counted. Such tables are copied into SQLite's own order, and so are heaps, which would not show their keys. Every lasting row stays as it is,
 /// but for its dropped columns. The result is written afresh to the empty file `to`, since free space holds deleted rows.
 pub fn make_portable(path: &Path, to: &Path) -> rusqlite::Result<usize> {
     let sqlite = open(path)?;
@@ -62,21 +62,34 @@ pub fn make_portable(path: &Path, to: &Path) -> rusqlite::Result<usize> {
         |sql: &str| [names::CALL, names::BUILTIN, names::QUANTIFY].iter().any(|name| sql.contains(name));
 
     drop_unfinished(&sqlite)?;
-    let catalog = keep_only_what_lasts(&sqlite)?;
+    let mut catalog = keep_only_what_lasts(&sqlite)?;
     // Our estimates are made up, and another program can gather true ones.
     sqlite.execute_batch("DROP TABLE IF EXISTS sqlite_stat1; DROP TABLE IF EXISTS sqlite_stat4")?;
-    let mut dropped = 0;
-    for (table, definition) in objects(&sqlite, "type = 'table' AND name LIKE ?", "%")? {
+    let (mut dropped, mut heaps) = (0, host::Map::default());
+    for table in catalog.tables.iter_mut().filter(|table| table.is_heap) {
+        table.is_heap = false;
+        let key = table.primary_key().expect("a heap has one");
+        sqlite.execute_batch(&format!("DROP INDEX {}", layout::index(key.id)))?;
+        let order = Vec::from_iter(layout::locator(table).into_iter().map(|at| layout::column(table, at)));
+        heaps.insert(
+            layout::table(table),
+            (layout::create_table(table), format!("ORDER BY {}", order.join(", "))),
+        );
+    }
+    sqlite.execute(&format!("UPDATE {CATALOG} SET catalog = ? WHERE id = 1"), [catalog.encode()])?;
+    for (table, stored) in objects(&sqlite, "type = 'table' AND name LIKE ?", "%")? {
+        let (definition, order) =
+            heaps.remove(&format!("\"{table}\"")).unwrap_or((stored.clone(), String::new()));
         let (ours, kept): (Vec<_>, Vec<_>) = objects(&sqlite, "type = 'index' AND tbl_name = ?", &table)?
             .into_iter()
             .partition(|(_, sql)| calls_us(sql) || plain(sql) != *sql);
         ours.iter().try_for_each(|(index, _)| sqlite.execute_batch(&format!("DROP INDEX \"{index}\"")))?;
         dropped += ours.len();
-        if plain(&definition) != definition {
+        if plain(&definition) != stored {
             sqlite.execute_batch(&format!(
                 "ALTER TABLE \"{table}\" RENAME TO \"bucketbound original\";
                  {};
-                 INSERT INTO \"{table}\" SELECT * FROM \"bucketbound original\";
+                 INSERT INTO \"{table}\" SELECT * FROM \"bucketbound original\" {order};
                  DROP TABLE \"bucketbound original\"",
                 plain(&definition)
             ))?;
@@ -120,7 +133,6 @@ fn keep_only_what_lasts(sqlite: &Connection) -> rusqlite::Result<Catalog> {
     for id in gone {
         sqlite.execute(&format!("DELETE FROM {SEQUENCES} WHERE abs(id) = ?"), [id])?;
     }
-    sqlite.execute(&format!("UPDATE {CATALOG} SET catalog = ? WHERE id = 1"), [catalog.encode()])?;
     Ok(catalog)
 }
 

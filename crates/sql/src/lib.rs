@@ -89,6 +89,7 @@ pub use privileges::Privileges;
 pub use rights::{Actor, Group, Principal};
 pub use schema::schema_fingerprint;
 pub use sequence::{CurrentValues, Drawn, Hearing, Shortage, uses::Uses as SequenceUses};
+pub use sqlite::heap::make_every_table_a_heap;
 pub use staging::Staging;
 pub use statement::{
     Argument, Arguments, Effect, Flow, Format, Formats, IfWrites, Piece, Settings, Source, Statement,

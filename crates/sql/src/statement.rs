@@ -487,7 +487,13 @@ impl Statement {
         if let Piece::Staged(_) = self.piece {
             return true;
         }
-        self.slice().is_none() && self.defines(&["create index", "create unique index", "alter table"])
+        let words = || self.template.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
+        let is_full_vacuum = || {
+            words().next().is_some_and(|it| it.eq_ignore_ascii_case("vacuum"))
+                && words().any(|it| it.eq_ignore_ascii_case("full"))
+        };
+        self.slice().is_none()
+            && (self.defines(&["create index", "create unique index", "alter table"]) || is_full_vacuum())
     }
 
     /// Whether it may be one that is sent in [slices](crate::Slice).

@@ -84,9 +84,17 @@ fn is_write(request: &Request) -> bool {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn generated_statements_get_postgres_answers() -> Result<()> {
-    let servers = Servers::start().await?;
+    compare(Servers::start().await?, 64).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn generated_statements_on_heaps_get_postgres_answers() -> Result<()> {
+    compare(Servers::with_only_heaps().await?, 32).await
+}
+
+async fn compare(servers: Servers, rounds: u64) -> Result<()> {
     let first = setting("SEED", 0);
-    let rounds = stream::iter(first..first + setting("ROUNDS", 64))
+    let rounds = stream::iter(first..first + setting("ROUNDS", rounds))
         .map(|seed| servers.undisturbed(seed, async move |pair| round(pair, seed).await));
     let mut tally = Tally::new();
     for (kind, example) in rounds.buffer_unordered(32).try_concat().await? {

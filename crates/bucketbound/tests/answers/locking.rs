@@ -194,7 +194,16 @@ async fn round(servers: &Servers, seed: u64) -> Result<usize> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn the_same_statements_wait_fail_and_skip_as_in_postgres() -> Result<()> {
-    let (servers, first, count) = (Servers::start().await?, setting("SEED", 0), setting("ROUNDS", 48));
+    compare_waits(Servers::start().await?, 48).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn the_rows_of_heaps_are_locked_as_in_postgres() -> Result<()> {
+    compare_waits(Servers::with_only_heaps().await?, 16).await
+}
+
+async fn compare_waits(servers: Servers, rounds: u64) -> Result<()> {
+    let (first, count) = (setting("SEED", 0), setting("ROUNDS", rounds));
     let rounds = stream::iter(first..first + count).map(|seed| round(&servers, seed));
     let waits: Vec<_> = rounds.buffer_unordered(8).try_collect().await?;
     assert!(waits.iter().sum::<usize>() as u64 >= count, "{waits:?}");

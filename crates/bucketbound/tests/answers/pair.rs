@@ -25,8 +25,19 @@ pub struct Servers {
 impl Servers {
     /// Two nodes, so that about half of the statements and answers cross between them.
     pub async fn start() -> Result<Self> {
+        Self::with_flags(&[]).await
+    }
+
+    /// Few of the tests' tables would be heaps by themselves. `BUCKETBOUND_ONLY_HEAPS=true` does this for any test.
+    pub async fn with_only_heaps() -> Result<Self> {
+        Self::with_flags(&["--only-heaps".into()]).await
+    }
+
+    async fn with_flags(flags: &[String]) -> Result<Self> {
         let dir = tempfile::tempdir()?;
-        let cluster = Cluster::start(without_latency(dir.path(), 2)).await?;
+        let mut options = without_latency(dir.path(), 2);
+        options.nodes.iter_mut().for_each(|node| node.args.extend_from_slice(flags));
+        let cluster = Cluster::start(options).await?;
         // Statistics would change PostgreSQL's plans, at a moment that the clock picks.
         let settings = vec!["jit=off".into(), "autovacuum=off".into()];
         let postgres = Postgres::start(&postgres::Options { settings, ..Default::default() })?;

@@ -50,13 +50,21 @@ pub async fn differs(script: &str) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn written_cases_get_postgres_answers() -> Result<()> {
+    play_all(Servers::start().await?).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn written_cases_on_heaps_get_postgres_answers() -> Result<()> {
+    play_all(Servers::with_only_heaps().await?).await
+}
+
+async fn play_all(servers: Servers) -> Result<()> {
     let mut cases = Vec::new();
     for file in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/answers/cases"))? {
         cases.extend(fs::read_to_string(file?.path())?.split("## ").skip(1).map(str::to_owned));
     }
     assert!(!cases.is_empty());
     cases.sort();
-    let servers = Servers::start().await?;
     let plays = stream::iter((0..).zip(&cases)).map(|(number, case)| play(&servers, number, case));
     let (counts, problems): (Vec<_>, Vec<_>) = plays.buffered(16).try_collect().await?;
     let problems = problems.concat();

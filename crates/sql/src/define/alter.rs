@@ -4,10 +4,9 @@
 use values::{Cell, Result, SqlError, SqlState, fail};
 
 use super::{
-    Definer, OLD_TABLE, STORED,
+    Definer, STORED,
     constraint::{check_constraint_name, check_durability, no_constraint, without_repeats},
     drop::may_go,
-    index::duplicated,
     table::check_column_name,
     tree::{Alteration, ColumnChange, ColumnDefinition, Constraint, Operation, Rule, Source},
 };
@@ -590,39 +589,6 @@ impl Definer<'_> {
         }
         self.catalog.table_mut(id).columns[position] = column;
         Ok(())
-    }
-
-    /// Copies a table into the layout that the catalog now asks for, perhaps with new values for some columns.
-    pub(super) fn rebuild(&self, id: Id, changed: &[(usize, String)]) -> Result<()> {
-        let table = self.catalog.table(id);
-        let name = layout::table(table);
-        if changed.iter().any(|(at, _)| layout::locator(table).contains(at)) {
-            self.runner.connection.context().locks.note_new_row_names(self.catalog.locked_as(table));
-        }
-        self.sqlite(&format!("ALTER TABLE {name} RENAME TO {OLD_TABLE}"))?;
-        self.store_table(id)?;
-        let value =
-            |(position, column): (usize, &Column)| match changed.iter().find(|(at, _)| *at == position) {
-                Some((_, value)) => value.clone(),
-                _ if column.dropped => "NULL".into(),
-                _ => STORED.value(table, position).sql,
-            };
-        let values = table.columns.iter().enumerate().map(value).collect::<Vec<_>>().join(", ");
-        // Without a key, a lock names its row by the rowid.
-        let (columns, rowid) = match table.primary_key().is_none() && !changed.is_empty() {
-            true => (0..table.columns.len() + 1, ", t.rowid"),
-            false => (0..table.columns.len(), ""),
-        };
-        let columns = Vec::from_iter(columns.map(|at| layout::column(table, at))).join(", ");
-        self.run(&format!("INSERT INTO {name} ({columns}) SELECT {values}{rowid} FROM {OLD_TABLE} t"))
-            .map_err(|error| {
-                table.primary_key().into_iter().fold(error, |error, key| duplicated(error, table, key))
-            })?;
-        self.sqlite(&format!("DROP TABLE {OLD_TABLE}"))?;
-        if table.columns.iter().any(|column| column.dropped) {
-            self.runner.connection.file.note_deletion();
-        }
-        self.store_indexes(id)
     }
 }
 

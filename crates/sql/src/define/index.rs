@@ -189,7 +189,7 @@ impl Definer<'_> {
         if index.kind == IndexKind::PrimaryKey { Ok(()) } else { self.check_rivals(table, index) }
     }
 
-    /// What creates it in SQLite under this id. A primary key is its table's own order, and needs no index.
+    /// What creates it in SQLite under this id. The key of a clustered table needs no index.
     fn index_definition(&self, table: &Table, index: &Index, id: Id) -> Result<Option<String>> {
         let mut binder = self.binder();
         let keys = binder.index_keys(table, index, Place::Bare)?;
@@ -213,7 +213,7 @@ impl Definer<'_> {
         // Of an exclusion constraint, the keys that must be equal are built, to find a row's rivals by.
         let is_built = |(_, key): &(_, &Key)| index.method.is_built() || key.operator.as_deref() == Some("=");
         let keys = Vec::from_iter(keys.iter().zip(&index.keys).filter(is_built));
-        if keys.is_empty() || index.kind == IndexKind::PrimaryKey {
+        if keys.is_empty() || (index.kind == IndexKind::PrimaryKey && !table.is_heap) {
             return Ok(None);
         }
         let spell = |(value, key): (&Typed, &Key)| {

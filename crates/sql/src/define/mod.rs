@@ -24,6 +24,7 @@ mod partition;
 mod policy;
 mod publication;
 pub mod read;
+mod rebuild;
 mod regclass;
 mod rename;
 mod retype;
@@ -222,8 +223,7 @@ impl<'a> Definer<'a> {
             Definition::Truncate { names, restart_identity, cascade } => {
                 self.truncate(names, *restart_identity, *cascade)
             }
-            Definition::VacuumFull(upkeep) => crate::bind::check_upkeep(&self.catalog, &self.path, upkeep)
-                .map(|_| self.runner.connection.file.ask_for_purge()),
+            Definition::VacuumFull(upkeep) => self.vacuum_full(upkeep),
             Definition::Comment { on, text } => self.comment(on, text.as_deref()),
         }?;
         self.settle_partitions()?;

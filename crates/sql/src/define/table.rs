@@ -180,7 +180,8 @@ impl Definer<'_> {
         Ok(Some(Answer::counted(Command::Select, self.runner.connection.sqlite().changes())))
     }
 
-    pub(super) fn store_table(&self, id: Id) -> Result<()> {
+    pub(super) fn store_table(&mut self, id: Id) -> Result<()> {
+        self.catalog.table_mut(id).is_heap = crate::sqlite::heap::suits(self.catalog.table(id));
         self.runner.connection.offer_root()?;
         self.sqlite(&layout::create_table(self.catalog.table(id)))
     }

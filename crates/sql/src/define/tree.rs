@@ -91,7 +91,6 @@ pub enum Definition {
         on: Commented,
         text: Option<String>,
     },
-    /// It asks for the whole database to be purged soon, whichever tables it names.
     VacuumFull(Upkeep),
 }
 

@@ -99,7 +99,7 @@ impl Write {
 fn place_in(table: &Table, index: &Index) -> Option<Sql> {
     let is_ordinary = index.kind == IndexKind::Plain && index.method.is_built() && index.predicate.is_none();
     let mut columns = index.columns().filter(|_| is_ordinary)?;
-    let key = table.primary_key().and_then(Index::columns);
+    let key = layout::clustering_key(table).and_then(Index::columns);
     let order = if key.is_none() { "ORDER BY rowid DESC" } else { "" };
     columns.extend(key.into_iter().flatten());
     let same =

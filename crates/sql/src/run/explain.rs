@@ -236,7 +236,7 @@ impl Explainer<'_> {
 fn conditions(table: &Table, keys: &str) -> String {
     let name = |stored: &str| {
         let position = match stored {
-            "rowid" => Some(layout::locator(table)[0]),
+            "rowid" => Some(layout::address(table)[0]),
             _ => (0..table.columns.len()).find(|&at| layout::column(table, at).trim_matches('"') == stored),
         };
         position

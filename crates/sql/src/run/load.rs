@@ -1,7 +1,7 @@
 //! A large COPY into a table that is all but empty, which writes each page once.
 //!
 //! Such a run [spills](pages::Spill), so every return to a page would upload it again. Its rows therefore go in by the
-//! order of their primary key, and under a second name for the table, which has no indexes. Those are built last, by sorting.
+//! order in which they will lie, and under a second name for the table, which has no indexes. Those are built last, by sorting.
 //! It is all one statement, so nobody sees the table in between.
 
 use std::{collections::VecDeque, ops::ControlFlow};
@@ -67,7 +67,7 @@ impl Changer<'_> {
 
         let sample = std::iter::from_fn(|| rows.next().transpose()).take(SAMPLE_ROWS);
         let mut sample = sample.collect::<Result<VecDeque<_>>>()?;
-        let is_in_order = definition.primary_key().is_none()
+        let is_in_order = layout::clustering_key(definition).is_none()
             || sample.iter().is_sorted_by(|one, next| {
                 let mut orders = table.locator.iter().map(|&at| table.types[at].compare(&one[at], &next[at]));
                 orders.find(|order| order.is_ne()).is_none_or(|order| order.is_lt())

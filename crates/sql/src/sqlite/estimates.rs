@@ -25,6 +25,11 @@ const CATEGORY_NAMES: [&str; 7] = ["status", "state", "kind", "type", "category"
 const LEAST_ROWS: u64 = 4096;
 
 pub fn is_category(table: &Table, position: usize) -> bool {
+    is_declared_category(table, position) || table.categories.iter().any(|(at, _)| *at == position)
+}
+
+/// Whether its definition alone suggests that it has few values.
+pub fn is_declared_category(table: &Table, position: usize) -> bool {
     let column = &table.columns[position];
     let is_text = column.ty.category() == Category::String;
     let is_listed = table.checks.iter().map(|check| &check.condition).any(|condition| {
@@ -32,7 +37,6 @@ pub fn is_category(table: &Table, position: usize) -> bool {
     });
     matches!(column.ty, Type::Bool | Type::Enum(_))
         || is_listed
-        || table.categories.iter().any(|(at, _)| *at == position)
         || (is_text
             && matches!(&column.fill, Fill::Default(text) if text.starts_with('\'') && !text.starts_with("''")))
         || column.name.rsplit('_').next().is_some_and(|noun| CATEGORY_NAMES.contains(&noun))
@@ -155,7 +159,7 @@ fn estimates(catalog: &Catalog) -> impl Iterator<Item = [String; 3]> {
         table.indexes.iter().filter(|index| index.method.is_built()).filter_map(move |index| {
             let estimate = estimate(table, index)?;
             let name = layout::table(table);
-            let is_table = table.primary_key().is_some_and(|key| key.id == index.id);
+            let is_table = !table.is_heap && table.primary_key().is_some_and(|key| key.id == index.id);
             let index = if is_table { name.clone() } else { layout::index(index.id) };
             Some([name.replace('"', ""), index.replace('"', ""), estimate])
         })

@@ -1,5 +1,8 @@
 //! How a catalog's tables lie in SQLite. The layout follows from the catalog alone.
 //!
+//! A table with a primary key is *clustered*, or a [*heap*](super::heap). Either way, the rest of the engine names a row by
+//! its key: see [`locator`].
+//!
 //! Plain names are kept, so an exported file reads naturally. Any other name is replaced by one that
 //! holds a space, as do our own, so no client's text ever reaches SQLite as a name.
 
@@ -63,7 +66,12 @@ pub fn locator(table: &Table) -> Vec<usize> {
 
 /// The primary key, if the rows lie in its order. It then has no tree of its own.
 pub fn clustering_key(table: &Table) -> Option<&Index> {
-    table.primary_key().filter(|_| !table.is_partitioned())
+    if table.is_heap || table.is_partitioned() { None } else { table.primary_key() }
+}
+
+/// The positions by which the rows are in order, and with which the entries of its indexes end.
+pub fn address(table: &Table) -> Vec<usize> {
+    if table.is_heap { vec![table.columns.len()] } else { locator(table) }
 }
 
 /// The types of a row's values.
@@ -77,7 +85,7 @@ pub fn column_definition(table: &Table, position: usize) -> String {
     format!("{} {}", column(table, position), table.columns[position].ty.storage())
 }
 
-/// Rows lie in the order of their primary key, so finding or adding one touches one tree.
+/// In a clustered table, finding or adding a row touches one tree. A heap's key is created with its other indexes.
 pub fn create_table(definition: &Table) -> String {
     let mut parts: Vec<_> =
         (0..definition.columns.len()).map(|at| column_definition(definition, at)).collect();
@@ -89,6 +97,9 @@ pub fn create_table(definition: &Table) -> String {
         }
         let key: Vec<_> = key.iter().map(|&at| collate(&column(definition, at), ty(at))).collect();
         parts.push(format!("PRIMARY KEY ({})", key.join(", ")));
+    } else if definition.is_heap {
+        // Otherwise SQLite's planner would not know that a key finds at most one row.
+        locator(definition).into_iter().for_each(|at| parts[at] += " NOT NULL");
     }
     format!("CREATE TABLE {} ({}){options}", table(definition), parts.join(", "))
 }

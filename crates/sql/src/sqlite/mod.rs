@@ -3,6 +3,7 @@
 mod callbacks;
 pub mod context;
 pub mod estimates;
+pub mod heap;
 pub mod layout;
 pub mod moving;
 mod parsed;

@@ -3,6 +3,7 @@
 mod bulk;
 mod caches;
 mod crashes;
+mod heaps;
 mod in_place;
 mod indexes;
 mod limits;

@@ -99,7 +99,7 @@ fn write(database: &mut Database, turn: u64) {
 
 /// SQLite's own check compares each index with its table.
 #[track_caller]
-fn assert_sound(database: &Database, indexes: usize) {
+pub fn assert_sound(database: &Database, indexes: usize) {
     let connection = sql::file::reader_of(&database.image).unwrap();
     let ask = |sql: &str| -> String { connection.sqlite().query_row(sql, (), |row| row.get(0)).unwrap() };
     let mut check = connection.sqlite().prepare("PRAGMA integrity_check(1000)").unwrap();
@@ -115,7 +115,13 @@ fn assert_sound(database: &Database, indexes: usize) {
 
 #[test]
 fn an_index_that_is_built_between_writes_is_like_its_table() {
-    for key in ["", ", PRIMARY KEY (id)", ", PRIMARY KEY (amount, code)"] {
+    // The last is a heap, whose key is an index too.
+    for (key, own) in [
+        ("", 0),
+        (", PRIMARY KEY (id)", 0),
+        (", PRIMARY KEY (amount, code, id)", 0),
+        (", PRIMARY KEY (amount, code)", 1),
+    ] {
         let database = &mut loaded(key);
         let indexes = [
             "UNIQUE INDEX CONCURRENTLY ON t (code)",
@@ -125,7 +131,7 @@ fn an_index_that_is_built_between_writes_is_like_its_table() {
         for (at, index) in indexes.into_iter().enumerate() {
             assert!(define(database, &format!("CREATE {index}"), write).unwrap() > 8);
             write(database, 400 + at as u64);
-            assert_sound(database, at + 1);
+            assert_sound(database, own + at + 1);
             database.run("DELETE FROM t WHERE abs(id) >= 100000");
         }
         assert!(database.run("INSERT INTO t SELECT 0, min(code), -1 FROM t").starts_with("ERROR 23505"));

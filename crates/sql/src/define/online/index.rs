@@ -148,7 +148,7 @@ impl<'a> Shape<'a> {
             let (column, is_descending, collation): (i64, bool, String) =
                 (row.get(1)?, row.get(3)?, row.get(4)?);
             let position =
-                if column == -1 { Some(layout::locator(self.table)[0]) } else { column.try_into().ok() };
+                if column == -1 { Some(layout::address(self.table)[0]) } else { column.try_into().ok() };
             Ok((position, format!("COLLATE \"{collation}\"{}", if is_descending { " DESC" } else { "" })))
         };
         let mut describe =
@@ -187,9 +187,9 @@ impl<'a> Shape<'a> {
             "CREATE TABLE {tree} ({columns}, PRIMARY KEY ({order})) WITHOUT ROWID; CREATE TABLE {changed} (is_new, {columns})"
         ))?;
         let (now, job) = (self.definer.binder().function("now", Vec::new())?.sql, self.job as i64);
-        let (table, locator) = (layout::table(self.table), layout::locator(self.table));
+        let (table, address) = (layout::table(self.table), layout::address(self.table));
         let read =
-            (0..self.table.columns.len()).filter(|at| self.index.mentions(*at) || locator.contains(at));
+            (0..self.table.columns.len()).filter(|at| self.index.mentions(*at) || address.contains(at));
         let read =
             Vec::from_iter(read.map(|at| layout::column(self.table, at)).chain(["rowid".into()])).join(", ");
         for (event, versions) in TRIGGERS {
@@ -291,8 +291,8 @@ impl<'a> Shape<'a> {
         ]
         .map(|sql| self.query(&sql));
         let field_of = |column| build.fields.iter().position(|(position, _)| *position == Some(column));
-        let locator = Vec::from_iter(layout::locator(self.table).into_iter().filter_map(field_of));
-        let row_of = |entry: &[Raw]| Vec::from_iter(locator.iter().map(|&at| entry[at].clone()));
+        let address = Vec::from_iter(layout::address(self.table).into_iter().filter_map(field_of));
+        let row_of = |entry: &[Raw]| Vec::from_iter(address.iter().map(|&at| entry[at].clone()));
         let put = |entry: &[Raw]| remove.run(entry).and_then(|()| add.run(entry));
         let put_right = |entry: &[Raw]| -> Result<()> {
             remove.run(entry)?;

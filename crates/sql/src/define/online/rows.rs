@@ -123,7 +123,7 @@ pub struct Scan<'a> {
 
 impl<'a> Scan<'a> {
     pub fn new(connection: &'a Connection, table: &Table) -> Self {
-        let key = Vec::from_iter(layout::locator(table).into_iter().map(|at| STORED.value(table, at)));
+        let key = Vec::from_iter(layout::address(table).into_iter().map(|at| STORED.value(table, at)));
         Self {
             connection,
             from: format!("FROM {} t", layout::table(table)),
