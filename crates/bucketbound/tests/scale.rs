@@ -111,6 +111,12 @@ fn the_books_balance_while_uploads_are_counted() {
 }
 
 #[test]
+fn wide_rows_with_random_keys_keep_their_sums() {
+    let sizes = "--size 6MB --each 2MB --memories 256MiB,1GiB --rates 100,200 --duration 1s";
+    assert_eq!(figures_of(&format!("billing {sizes}")).len(), 1);
+}
+
+#[test]
 fn other_rows_outlive_a_purge() {
     assert_eq!(figures_of("purge --merchants 3 --size 1MB --duration 2s").len(), 1);
 }

@@ -65,6 +65,8 @@ async fn every_kind_of_client_passes_on_postgres() {
         "--style stepwise --isolation repeatable-read",
         "--think 1ms --contenders 3",
         "--stored-code --fee",
+        "--keys uuid --style prepared",
+        "--keys uuid --style text --stored-code",
         "--wave 1 --wave-over 100ms --runaway --flood 2",
     ];
     for (index, flags) in variants.into_iter().enumerate() {

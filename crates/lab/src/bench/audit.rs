@@ -14,6 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::{
     archive,
+    keys::Keys,
     ledger::{Account, AccountId, Fate, Ledger, OPENING_CENTS},
     pool::Pool,
     read::{integer, only_row},
@@ -70,24 +71,26 @@ async fn audit_batch(
     numbers: Range<i64>,
 ) -> Result<Findings> {
     let db = &ledger.merchants[merchant].database;
-    let range = format!("BETWEEN {} AND {}", numbers.start, numbers.end - 1);
+    let [customers, range] = [ledger.keys, Keys::Integer].map(|keys| keys.among(numbers.clone()));
     let sql = format!(
-        "SELECT id, billed FROM {db}.customers WHERE id {range};
+        "SELECT id, billed FROM {db}.customers WHERE id {customers};
          SELECT account, cents FROM {db}.balances WHERE account {range};
          SELECT i.customer, i.id, i.key, i.total, i.paid, l.description, l.quantity, l.cents
          FROM {db}.invoices i LEFT JOIN {db}.line_items l ON l.invoice = i.id
-         WHERE i.customer {range} ORDER BY i.customer, i.id, l.item;
+         WHERE i.customer {customers} ORDER BY i.customer, i.id, l.item;
          SELECT account, key, leg, invoice, cents FROM {db}.payments WHERE account {range}"
     );
     let mut answers = pool.insist(&sql).await?;
     ensure!(answers.len() == 4, "four statements gave {} answers", answers.len());
-    for answer in &mut answers {
-        answer.rows.sort_by_cached_key(|row| row.integer(0));
+    let keys = [ledger.keys, Keys::Integer, ledger.keys, Keys::Integer];
+    for (answer, keys) in answers.iter_mut().zip(keys) {
+        answer.rows.sort_by_cached_key(|row| keys.read(row, 0));
     }
     let mut findings = Findings::default();
     for number in numbers {
         let id = AccountId { merchant, number };
-        let [customer, balance, lines, legs] = [0, 1, 2, 3].map(|table| rows_of(&answers[table], number));
+        let [customer, balance, lines, legs] =
+            [0, 1, 2, 3].map(|table| rows_of(&answers[table], keys[table], number));
         let stored =
             Stored { ledger: &ledger, id, known: &ledger.account(id), customer, balance, lines, legs };
         if let Err(wrong) = stored.check(&mut findings) {
@@ -97,8 +100,8 @@ async fn audit_batch(
     Ok(findings)
 }
 
-fn rows_of(answer: &Answer, account: i64) -> &[Row] {
-    let first_of = |account| answer.rows.partition_point(|row| row.integer(0) < Some(account));
+fn rows_of(answer: &Answer, keys: Keys, account: i64) -> &[Row] {
+    let first_of = |account| answer.rows.partition_point(|row| keys.read(row, 0) < Some(account));
     &answer.rows[first_of(account)..first_of(account + 1)]
 }
 
@@ -143,7 +146,7 @@ impl Stored<'_> {
             let Some(row) = row else { continue };
             let expected = (Some(leg.number.into()), leg.invoice, Some(leg.cents));
             ensure!(
-                (row.integer(2), row.integer(3), row.integer(4)) == expected,
+                (row.integer(2), self.ledger.keys.read(row, 3), row.integer(4)) == expected,
                 "{row:?} should be {leg:?}"
             );
             moved += leg.cents;
@@ -159,8 +162,9 @@ impl Stored<'_> {
 
     /// Gives their sum.
     fn check_invoices(&self, paid: &BTreeSet<i64>, findings: &mut Findings) -> Result<i64> {
-        let invoices = self.lines.chunk_by(|a, b| a.integer(1) == b.integer(1));
-        let mut rows: BTreeMap<_, _> = invoices.map(|lines| (lines[0].integer(1), lines)).collect();
+        let invoices = self.lines.chunk_by(|a, b| a.text(1) == b.text(1));
+        let mut rows: BTreeMap<_, _> =
+            invoices.map(|lines| (self.ledger.keys.read(&lines[0], 1), lines)).collect();
         ensure!(rows.len() >= self.known.invoice_count.seen as usize, "an invoice that was read is gone");
         self.known.invoices.iter().for_each(|(_, fate)| findings.totals.count(*fate));
         let loaded = self.ledger.loaded_invoices(self.id.number).map(|id| (id, Fate::Acknowledged));

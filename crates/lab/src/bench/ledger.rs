@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::{Mutex, MutexGuard};
 
-use super::{archive::ROW_BYTES, options::DataOptions, report::Violations};
+use super::{archive::ROW_BYTES, keys::Keys, options::DataOptions, report::Violations};
 
 /// Enough that only a payment meant to overdraw ever does.
 pub const OPENING_CENTS: i64 = 100_000_000_000;
@@ -26,6 +26,7 @@ pub struct Ledger {
     pub generator: u32,
     pub generators: u32,
     pub has_stored_code: bool,
+    pub keys: Keys,
     history: i64,
     writes_begun: AtomicI64,
     violations: Mutex<Violations>,
@@ -137,6 +138,7 @@ impl Ledger {
             generator,
             generators: options.generators,
             has_stored_code: options.stored_code,
+            keys: options.keys,
             history,
             writes_begun: AtomicI64::new(0),
             violations: Mutex::default(),

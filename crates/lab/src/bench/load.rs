@@ -14,7 +14,7 @@ use super::{
 /// The indexes cover the sums that reads ask for, so a read costs about the same late in a run.
 const SCHEMA: &str = "
     CREATE TABLE {db}.customers (
-        id BIGINT PRIMARY KEY,
+        id {key} PRIMARY KEY,
         name TEXT NOT NULL,
         email TEXT NOT NULL,
         billed BIGINT NOT NULL CHECK (billed >= 0));
@@ -22,14 +22,14 @@ const SCHEMA: &str = "
         account BIGINT PRIMARY KEY,
         cents BIGINT NOT NULL CHECK (cents >= 0));
     CREATE TABLE {db}.invoices (
-        id BIGINT PRIMARY KEY,
+        id {key} PRIMARY KEY,
         key TEXT NOT NULL UNIQUE,
-        customer BIGINT NOT NULL REFERENCES {db}.customers (id),
+        customer {key} NOT NULL REFERENCES {db}.customers (id),
         total BIGINT NOT NULL CHECK (total > 0),
         paid BOOLEAN NOT NULL DEFAULT false);
     CREATE INDEX invoices_by_customer ON {db}.invoices (customer, id, total);
     CREATE TABLE {db}.line_items (
-        invoice BIGINT NOT NULL REFERENCES {db}.invoices (id),
+        invoice {key} NOT NULL REFERENCES {db}.invoices (id),
         item SMALLINT NOT NULL,
         description TEXT NOT NULL,
         quantity INTEGER NOT NULL CHECK (quantity > 0),
@@ -39,7 +39,7 @@ const SCHEMA: &str = "
         key TEXT NOT NULL,
         leg SMALLINT NOT NULL,
         account BIGINT NOT NULL,
-        invoice BIGINT,
+        invoice {key},
         cents BIGINT NOT NULL,
         PRIMARY KEY (key, leg));
     CREATE INDEX payments_by_account ON {db}.payments (account, cents);";
@@ -51,7 +51,7 @@ const STORED_CODE: &str = "
     CREATE FUNCTION {db}.touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.updated_at = now(); RETURN NEW; END';
     CREATE TRIGGER touch BEFORE UPDATE ON {db}.customers FOR EACH ROW EXECUTE FUNCTION {db}.touch();
     CREATE TRIGGER touch BEFORE UPDATE ON {db}.balances FOR EACH ROW EXECUTE FUNCTION {db}.touch();
-    CREATE PROCEDURE {db}.bill(number BIGINT, once TEXT, who BIGINT, amount BIGINT, d0 TEXT, q0 BIGINT, c0 BIGINT,
+    CREATE PROCEDURE {db}.bill(number {key}, once TEXT, who {key}, amount BIGINT, d0 TEXT, q0 BIGINT, c0 BIGINT,
         d1 TEXT = NULL, q1 BIGINT = NULL, c1 BIGINT = NULL, d2 TEXT = NULL, q2 BIGINT = NULL, c2 BIGINT = NULL)
     LANGUAGE plpgsql SET search_path = {db} AS 'BEGIN
         INSERT INTO invoices (id, key, customer, total) VALUES (number, once, who, amount);
@@ -60,7 +60,7 @@ const STORED_CODE: &str = "
         IF d2 IS NOT NULL THEN INSERT INTO line_items VALUES (number, 2, d2, q2, c2); END IF;
         UPDATE customers SET billed = billed + amount WHERE id = who;
     END';
-    CREATE FUNCTION {db}.pay(once TEXT, part BIGINT, who BIGINT, settled BIGINT, amount BIGINT) RETURNS boolean
+    CREATE FUNCTION {db}.pay(once TEXT, part BIGINT, who BIGINT, settled {key}, amount BIGINT) RETURNS boolean
     LANGUAGE plpgsql SET search_path = {db} AS 'BEGIN
         INSERT INTO payments VALUES (once, part, who, settled, amount);
         UPDATE balances SET cents = cents + amount WHERE account = who;
@@ -141,7 +141,8 @@ async fn load_batch(
     let rows = inserts(&ledger, merchant, numbers.clone())?;
     if numbers.start == 0 {
         let code = if ledger.has_stored_code { STORED_CODE } else { "" };
-        create_database(&pool, database, &([SCHEMA, code].concat().replace("{db}", database) + &rows)).await
+        create_database(&pool, database, &(fill_in(&[SCHEMA, code].concat(), &ledger, database) + &rows))
+            .await
     } else {
         pool.insist(&rows).await.map(drop)
     }
@@ -150,29 +151,33 @@ async fn load_batch(
 /// The transactions that create and fill one merchant, to be sent one after another.
 pub fn script(ledger: &Ledger, merchant: usize) -> Result<Vec<String>> {
     let Merchant { database, numbers, .. } = &ledger.merchants[merchant];
-    let definitions = [format!("CREATE DATABASE {database}"), SCHEMA.replace("{db}", database)];
+    let definitions = [format!("CREATE DATABASE {database}"), fill_in(SCHEMA, ledger, database)];
     let batches = ledger.batches(numbers.clone(), ROWS_PER_TRANSACTION);
     definitions.into_iter().map(Ok).chain(batches.map(|numbers| inserts(ledger, merchant, numbers))).collect()
+}
+
+fn fill_in(definitions: &str, ledger: &Ledger, database: &str) -> String {
+    definitions.replace("{key}", ledger.keys.sql_type()).replace("{db}", database)
 }
 
 fn inserts(ledger: &Ledger, merchant: usize, numbers: Range<i64>) -> Result<String> {
     let [mut customers, mut balances, mut invoices, mut line_items] = [const { String::new() }; 4];
     for number in numbers {
-        let mut billed = 0;
+        let (customer, mut billed) = (ledger.keys.literal(number), 0);
         for invoice in ledger.loaded_invoices(number) {
-            let total = ledger.invoice_total(invoice);
+            let (id, total) = (ledger.keys.literal(invoice), ledger.invoice_total(invoice));
             billed += total;
-            write!(invoices, ",({invoice},'{}',{number},{total},false)", ledger.key(invoice))?;
+            write!(invoices, ",({id},'{}',{customer},{total},false)", ledger.key(invoice))?;
             for (index, item) in ledger.line_items(invoice).enumerate() {
                 write!(
                     line_items,
-                    ",({invoice},{index},'{}',{},{})",
+                    ",({id},{index},'{}',{},{})",
                     item.description, item.quantity, item.cents
                 )?;
             }
         }
         let name = ledger.customer_name(AccountId { merchant, number });
-        write!(customers, ",({number},'{name}','billing-{number}@example.com',{billed})")?;
+        write!(customers, ",({customer},'{name}','billing-{number}@example.com',{billed})")?;
         write!(balances, ",({number},{OPENING_CENTS})")?;
     }
     let database = &ledger.merchants[merchant].database;

@@ -11,6 +11,7 @@ mod audit;
 mod faults;
 mod feed;
 mod gauge;
+pub mod keys;
 mod lane;
 mod ledger;
 mod load;

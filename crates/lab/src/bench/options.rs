@@ -4,7 +4,7 @@ use std::{ffi::OsString, path::PathBuf, str::FromStr, time::Duration};
 
 use clap::{Args, Parser, ValueEnum, value_parser};
 
-use super::faults::Fault;
+use super::{faults::Fault, keys::Keys};
 use crate::{
     bucket::{Capacity, Latency},
     client::Style,
@@ -134,6 +134,9 @@ pub struct DataOptions {
     /// Customers of all merchants together, per generator [default: 10 a merchant, at least 10,000]
     #[arg(long, env = "BUCKETBOUND_CUSTOMERS", default_value_if("interactive", "true", "500000"))]
     pub customers: Option<u32>,
+    /// The primary keys of customers and invoices
+    #[arg(long, env = "BUCKETBOUND_KEYS", value_enum, default_value_t = Keys::Integer)]
+    pub keys: Keys,
     /// Write by procedures and functions, and keep an updated_at by a trigger
     #[arg(long, env = "BUCKETBOUND_STORED_CODE", conflicts_with_all = ["think", "interactive"])]
     pub stored_code: bool,

@@ -51,23 +51,25 @@ impl Read {
     pub fn statements(&self, ledger: &Ledger) -> Vec<Statement> {
         let db = ledger.database(self.account);
         let of_account = |sql: String| Statement::new(sql).with(self.account.number);
+        let of_customer = |sql: String| Statement::new(sql).with(ledger.keys.value(self.account.number));
         let mut statements = match self.page {
             Page::Billing => vec![
-                of_account(format!("SELECT name, billed FROM {db}.customers WHERE id = $1")),
-                of_account(format!("SELECT count(*), sum(total) FROM {db}.invoices WHERE customer = $1")),
+                of_customer(format!("SELECT name, billed FROM {db}.customers WHERE id = $1")),
+                of_customer(format!("SELECT count(*), sum(total) FROM {db}.invoices WHERE customer = $1")),
                 Statement::new(format!(
                     "SELECT i.customer, l.description, l.quantity * l.cents FROM {db}.invoices i \
                      JOIN {db}.line_items l ON l.invoice = i.id WHERE i.id = $1 ORDER BY l.item"
                 ))
-                .with(self.newest_invoice),
+                .with(ledger.keys.value(self.newest_invoice)),
             ],
             Page::Balance => vec![
                 of_account(format!("SELECT cents FROM {db}.balances WHERE account = $1")),
                 of_account(format!(
                     "SELECT count(*), coalesce(sum(cents), 0) FROM {db}.payments WHERE account = $1"
                 )),
-                of_account(format!(
-                    "SELECT id, total FROM {db}.invoices WHERE customer = $1 ORDER BY id DESC LIMIT 3"
+                of_customer(format!(
+                    "SELECT id, total FROM {db}.invoices WHERE customer = $1 ORDER BY {} DESC LIMIT 3",
+                    ledger.keys.order()
                 )),
             ],
         };
@@ -112,7 +114,7 @@ impl Read {
     }
 
     fn check_line_items(&self, ledger: &Ledger, rows: &[Row]) -> Result<()> {
-        let shown = rows.iter().map(|row| (row.integer(0), row.text(1), row.integer(2)));
+        let shown = rows.iter().map(|row| (ledger.keys.read(row, 0), row.text(1), row.integer(2)));
         let expected = ledger.line_items(self.newest_invoice).map(|item| {
             (Some(self.account.number), Some(item.description), Some(item.quantity * item.cents))
         });
@@ -121,14 +123,13 @@ impl Read {
     }
 
     fn check_last_invoices(&self, ledger: &Ledger, rows: &[Row]) -> Result<()> {
-        let newest = integer(rows.first().context("no invoices")?, 0)?;
+        let id = |row: &Row| ledger.keys.read(row, 0).with_context(|| format!("{row:?} has no invoice's id"));
+        let ids = rows.iter().map(id).collect::<Result<Vec<_>>>()?;
+        let newest = *ids.first().context("no invoices")?;
         ensure!(newest >= self.newest_invoice, "stale: invoice {} is missing", self.newest_invoice);
-        ensure!(
-            rows.len() <= 3 && rows.is_sorted_by(|a, b| a.integer(0) > b.integer(0)),
-            "not the last three"
-        );
-        for row in rows {
-            ensure!(integer(row, 1)? == ledger.invoice_total(integer(row, 0)?), "a wrong invoice total");
+        ensure!(rows.len() <= 3 && ids.is_sorted_by(|a, b| a > b), "not the last three");
+        for (row, id) in rows.iter().zip(ids) {
+            ensure!(integer(row, 1)? == ledger.invoice_total(id), "a wrong invoice total");
         }
         Ok(())
     }

@@ -7,7 +7,10 @@ use std::{cell::Cell, fmt::Write as _};
 
 use anyhow::{Result, ensure};
 
-use super::ledger::{AccountId, Fate, Ledger, Leg};
+use super::{
+    keys::Keys,
+    ledger::{AccountId, Fate, Ledger, Leg},
+};
 use crate::client::{Answer, Statement, Value};
 
 pub enum Body {
@@ -53,15 +56,17 @@ impl Write {
 
     /// What an interactive client asks first: each total that it is about to change.
     pub fn lookups(&self, ledger: &Ledger) -> Vec<Statement> {
-        let lookup = |account: &AccountId, column: &str, table: &str, key: &str| {
+        let lookup = |account: &AccountId, column: &str, table: &str, key: &str, keys: Keys| {
             let db = ledger.database(*account);
-            Statement::new(format!("SELECT {column} FROM {db}.{table} WHERE {key} = $1")).with(account.number)
+            Statement::new(format!("SELECT {column} FROM {db}.{table} WHERE {key} = $1"))
+                .with(keys.value(account.number))
         };
         match &self.body {
-            Body::Invoice(account) => vec![lookup(account, "billed", "customers", "id")],
-            Body::Payment { legs, .. } => {
-                legs.iter().map(|(account, _)| lookup(account, "cents", "balances", "account")).collect()
-            }
+            Body::Invoice(account) => vec![lookup(account, "billed", "customers", "id", ledger.keys)],
+            Body::Payment { legs, .. } => legs
+                .iter()
+                .map(|(account, _)| lookup(account, "cents", "balances", "account", Keys::Integer))
+                .collect(),
         }
     }
 
@@ -76,10 +81,15 @@ impl Write {
 
     fn invoice(&self, ledger: &Ledger, account: AccountId, billed: Option<&i64>) -> Vec<Statement> {
         let db = ledger.database(account);
-        let total = ledger.invoice_total(self.id);
+        let (total, keys) = (ledger.invoice_total(self.id), ledger.keys);
         let invoice = Statement {
             sql: format!("INSERT INTO {db}.invoices (id, key, customer, total) VALUES ($1, $2, $3, $4)"),
-            parameters: vec![self.id.into(), ledger.key(self.id).into(), account.number.into(), total.into()],
+            parameters: vec![
+                keys.value(self.id),
+                ledger.key(self.id).into(),
+                keys.value(account.number),
+                total.into(),
+            ],
         };
         let mut lines = Statement::new(format!(
             "INSERT INTO {db}.line_items (invoice, item, description, quantity, cents) VALUES"
@@ -89,7 +99,7 @@ impl Write {
             write!(lines.sql, "{comma} (${}, ${}, ${}, ${}, ${})", n + 1, n + 2, n + 3, n + 4, n + 5)
                 .expect("strings grow");
             lines = lines
-                .with(self.id)
+                .with(keys.value(self.id))
                 .with(index as i64)
                 .with(item.description)
                 .with(item.quantity)
@@ -97,15 +107,15 @@ impl Write {
         }
         let (sum, billed) = billed.map_or(("billed + ", 0), |billed| ("", *billed));
         let customer = Statement::new(format!("UPDATE {db}.customers SET billed = {sum}$1 WHERE id = $2"));
-        vec![invoice, lines, customer.with(billed + total).with(account.number)]
+        vec![invoice, lines, customer.with(billed + total).with(keys.value(account.number))]
     }
 
     fn invoice_by_call(&self, ledger: &Ledger, account: AccountId) -> Statement {
         let mut call = Statement::new(format!("CALL {}.bill($1", ledger.database(account)));
         call = call
-            .with(self.id)
+            .with(ledger.keys.value(self.id))
             .with(ledger.key(self.id))
-            .with(account.number)
+            .with(ledger.keys.value(account.number))
             .with(ledger.invoice_total(self.id));
         for item in ledger.line_items(self.id) {
             call = call.with(item.description).with(item.quantity).with(item.cents);
@@ -132,7 +142,7 @@ impl Write {
                 ),
             };
             let insert = Statement::new(insert).with(ledger.key(self.id)).with(i64::from(leg.number));
-            let invoice = leg.invoice.map_or(Value::Null, Value::Integer);
+            let invoice = leg.invoice.map_or(Value::Null, |number| ledger.keys.value(number));
             statements.push(insert.with(account.number).with(invoice).with(leg.cents));
             if ledger.has_stored_code {
                 continue;
@@ -144,7 +154,7 @@ impl Write {
             statements.push(update.with(cents + leg.cents).with(account.number));
             if let Some(invoice) = leg.invoice {
                 let settle = Statement::new(format!("UPDATE {db}.invoices SET paid = true WHERE id = $1"));
-                statements.push(settle.with(invoice));
+                statements.push(settle.with(ledger.keys.value(invoice)));
             }
         }
         if fee > 0 {

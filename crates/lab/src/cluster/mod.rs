@@ -4,6 +4,7 @@
 //! the same directory serves the same data. Nothing here restarts a process unasked.
 
 mod manifest;
+mod metrics;
 mod port;
 mod process;
 mod storage;
@@ -23,6 +24,7 @@ use anyhow::{Context, anyhow};
 use futures::future::{join_all, try_join_all};
 pub use host::Usage;
 pub use manifest::{BucketEntry, Manifest, NodeEntry};
+pub use metrics::Metrics;
 use parking_lot::Mutex;
 pub use port::Port;
 pub use process::{Launch, Process};

@@ -189,6 +189,13 @@ impl Process {
         Ok(peak.context("/proc has an unknown format")?.trim().parse::<u64>()? << 10)
     }
 
+    /// What its latest life, which must not have ended, has had fetched from a device.
+    pub fn bytes_read(&self) -> anyhow::Result<u64> {
+        let counts = fs::read_to_string(format!("/proc/{}/io", self.pid()))?;
+        let read = counts.lines().find_map(|line| line.strip_prefix("read_bytes: "));
+        Ok(read.context("/proc has an unknown format")?.parse()?)
+    }
+
     fn signal(&self, signal: Signal) {
         let life = self.life.lock();
         if let (None, Some(pid)) = (life.exit.get(), Pid::from_raw(life.pid as i32)) {

@@ -5,10 +5,12 @@
 //! against their bars. A wrong answer is an error. A missed bar is only reported, since it may say
 //! more about the machine than about the system. `journal/runs-at-scale.md` has the results.
 
+mod billing;
 mod cold;
 mod documents;
 mod findings;
 mod fleet;
+mod invoices;
 mod keys;
 mod large;
 mod merchants;
@@ -46,6 +48,8 @@ enum Case {
     Keys(keys::Keys),
     /// Count what a month-end transaction uploads, and its processor time, with data beyond memory and within it
     Uploads(uploads::Uploads),
+    /// Serve wide rows with uuid keys, all equally busy, at rising rates, with data beyond memory and within it
+    Billing(billing::Billing),
     /// Delete one row in each database, and count what is uploaded again, before and after VACUUM FULL
     Purge(purge::Purge),
     /// Kill every node under month-end load, over real data and a finite bucket, and restart them
@@ -78,6 +82,7 @@ pub async fn run(Args { case, site, json }: Args) -> Result<()> {
         Case::Fleet(case) => case.run(&site, &mut findings).await,
         Case::Keys(case) => case.run(&site, &mut findings).await,
         Case::Uploads(case) => case.run(&site, &mut findings).await,
+        Case::Billing(case) => case.run(&site, &mut findings).await,
         Case::Purge(case) => case.run(&site, &mut findings).await,
         Case::Restart(case) => case.run(&site, &mut findings).await,
         Case::Cold(case) => case.run(&site, &mut findings).await,

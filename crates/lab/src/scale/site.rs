@@ -1,9 +1,10 @@
 //! Where a case runs, and what every case asks of its cluster.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{convert::Infallible, fs::File, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, try_join_all};
+use rustix::fs::{Advice, fadvise};
 use tempfile::TempDir;
 use tokio::time::sleep;
 
@@ -180,4 +181,13 @@ pub async fn audit(bench: &Bench) -> Result<()> {
     eprintln!("{}", report.audit);
     ensure!(report.violations.count == 0, "some answers were wrong: {:#?}", report.violations.examples);
     Ok(())
+}
+
+/// Keeps the node's disk cache out of the kernel's memory, so that each miss goes to the device.
+pub async fn keep_evicting(node: Arc<cluster::Node>) -> Result<Infallible> {
+    loop {
+        let file = File::open(node.cache_dir.join("frames"))?;
+        tokio::task::spawn_blocking(move || fadvise(file, 0, None, Advice::DontNeed)).await??;
+        sleep(Duration::from_millis(500)).await;
+    }
 }

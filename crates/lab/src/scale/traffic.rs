@@ -39,26 +39,12 @@ impl Traffic {
     }
 
     pub async fn run_until(&self, is_over: impl Fn(Duration) -> bool) -> Result<Outcome> {
-        let (start, mut running, mut latency) = (Instant::now(), JoinSet::new(), Durations::default());
-        let gap = Duration::from_secs(1) / self.rate;
-        let mut count = 0;
-        while !is_over(gap * count) {
-            let due = start + gap * count;
-            count += 1;
-            sleep_until(due).await;
+        let transaction = || {
             let traffic = self.clone();
-            running.spawn(async move { traffic.transaction().await.map(|()| due.elapsed()) });
-            while let Some(ended) = running.try_join_next() {
-                latency.record(ended??);
-            }
-        }
-        while let Some(ended) = running.join_next().await {
-            latency.record(ended??);
-        }
-        Ok(Outcome {
-            latency: latency.percentiles(),
-            per_second: f64::from(count) / start.elapsed().as_secs_f64(),
-        })
+            (0, async move { traffic.transaction().await })
+        };
+        let ([latency], per_second) = offer(self.rate, is_over, transaction).await?;
+        Ok(Outcome { latency, per_second })
     }
 
     async fn transaction(&self) -> Result<()> {
@@ -79,4 +65,30 @@ impl Traffic {
             false => (database, database.any_row()),
         }
     }
+}
+
+/// Begins so many transactions a second, each of one of the `KINDS`. Gives each kind's latency, and the rate at which they ended.
+pub async fn offer<const KINDS: usize, Transaction: Future<Output = Result<()>> + Send + 'static>(
+    rate: u32,
+    is_over: impl Fn(Duration) -> bool,
+    next: impl Fn() -> (usize, Transaction),
+) -> Result<([Percentiles; KINDS], f64)> {
+    let (start, mut running) = (Instant::now(), JoinSet::new());
+    let mut latency: [Durations; KINDS] = std::array::from_fn(|_| Durations::default());
+    let mut record = |(kind, took): (usize, Duration)| latency[kind].record(took);
+    let (gap, mut count) = (Duration::from_secs(1) / rate, 0);
+    while !is_over(gap * count) {
+        let due = start + gap * count;
+        count += 1;
+        sleep_until(due).await;
+        let (kind, transaction) = next();
+        running.spawn(async move { transaction.await.map(|()| (kind, due.elapsed())) });
+        while let Some(ended) = running.try_join_next() {
+            record(ended??);
+        }
+    }
+    while let Some(ended) = running.join_next().await {
+        record(ended??);
+    }
+    Ok((latency.map(|it| it.percentiles()), f64::from(count) / start.elapsed().as_secs_f64()))
 }

@@ -1,14 +1,13 @@
 //! What a transaction costs when its pages cannot stay in memory until others have changed them too.
 
-use std::{convert::Infallible, fs::File, path::PathBuf, time::Duration};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use rustix::fs::{Advice, fadvise};
 
 use super::{
     Findings, Site,
     restart::CUSTOMER_BYTES,
-    site::{audit, census, census_since},
+    site::{audit, census, census_since, keep_evicting},
 };
 use crate::units::{duration, size};
 
@@ -59,7 +58,7 @@ impl Uploads {
         let before = census(cluster).await?;
         let stage = tokio::select! {
             stage = bench.stage(Some(self.rate), |_| {}) => stage?,
-            Err(error) = keep_evicting(cluster.node(0).cache_dir.join("frames")), if !self.page_cache => return Err(error),
+            Err(error) = keep_evicting(cluster.node(0)), if !self.page_cache => return Err(error),
         };
         let requests = census_since(cluster, &before).await?;
 
@@ -81,13 +80,5 @@ impl Uploads {
         let time = stage.machine.server_cpu_us;
         time.inspect(|&time| findings.note(name("processor time for a transaction"), time, "us"));
         audit(&bench).await.map(|()| time)
-    }
-}
-
-async fn keep_evicting(path: PathBuf) -> Result<Infallible> {
-    loop {
-        let file = File::open(&path)?;
-        tokio::task::spawn_blocking(move || fadvise(file, 0, None, Advice::DontNeed)).await??;
-        tokio::time::sleep(Duration::from_millis(500)).await;
     }
 }

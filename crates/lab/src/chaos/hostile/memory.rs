@@ -3,12 +3,12 @@
 //! A node can stay within its memory by luck, with a cache that happens to be empty. What it holds and does not
 //! know of shows an omission before that does any harm.
 
-use std::{fs, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use crate::cluster::Node;
+use crate::cluster::{Metrics, Node};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
@@ -22,14 +22,12 @@ pub struct Peaks {
 
 /// Runs for ever. The nodes must serve their metrics.
 pub async fn watch(nodes: Vec<Arc<Node>>, peaks: Arc<Mutex<Peaks>>) {
-    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(5 * LOOK_EVERY);
-    let http = http.build().expect("a plain HTTP client");
-    let urls = Vec::from_iter(nodes.iter().map(|node| metrics_url(node)));
+    let metrics = Vec::from_iter(nodes.iter().map(|node| Metrics::of(node, 5 * LOOK_EVERY)));
     let resident = |node: &Node| node.usage().map_or(0, |usage| usage.resident_bytes);
     loop {
-        for (node, url) in nodes.iter().zip(&urls) {
+        for (node, metrics) in nodes.iter().zip(&metrics) {
             // Memory that came or went while we asked is neither known nor unknown.
-            let (before, known, after) = (resident(node), known_bytes(&http, url).await, resident(node));
+            let (before, known, after) = (resident(node), metrics.sum("memory_bytes{").await, resident(node));
             let unaccounted = known.map_or(0, |known| before.min(after).saturating_sub(known));
             let mut peaks = peaks.lock();
             peaks.resident_bytes = peaks.resident_bytes.max(before).max(after);
@@ -37,16 +35,4 @@ pub async fn watch(nodes: Vec<Arc<Node>>, peaks: Arc<Mutex<Peaks>>) {
         }
         tokio::time::sleep(LOOK_EVERY).await;
     }
-}
-
-fn metrics_url(node: &Node) -> String {
-    let log = fs::read_to_string(&node.launch.log).unwrap_or_default();
-    let line = log.lines().rfind(|line| line.contains("serving /metrics")).unwrap_or_default();
-    format!("http://{}/metrics", line.rsplit("address=").next().unwrap_or_default())
-}
-
-async fn known_bytes(http: &reqwest::Client, url: &str) -> Option<u64> {
-    let text = http.get(url).send().await.ok()?.text().await.ok()?;
-    let uses = text.lines().filter(|line| line.contains("memory_bytes{"));
-    uses.map(|line| line.rsplit(' ').next()?.parse::<u64>().ok()).sum()
 }
