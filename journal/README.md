@@ -446,6 +446,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A new generated column held wrong values](bug-a-new-generated-column-held-wrong-values.md) | fixed |
 | sql | [A table that was made from the catalogs listed itself](bug-a-new-table-listed-itself.md) | fixed |
 | sql | [A partitioned table's primary key held NULLs](bug-a-parents-primary-key-held-nulls.md) | fixed |
+| sql | [A primary key had no size, and an unbuilt index was called valid](bug-a-primary-key-had-no-size.md) | fixed |
 | sql | [A column with a schema was read from an alias, so a DELETE of one row deleted all](bug-a-qualified-column-meant-an-alias.md) | fixed |
 | sql | [A read of the past was told that it had an advisory lock](bug-a-read-of-the-past-was-given-an-advisory-lock.md) | fixed |
 | sql | [A row trigger limits the size of a lone COPY](bug-a-row-trigger-limits-a-lone-copy.md) | fixed |
