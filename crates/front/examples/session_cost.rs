@@ -91,16 +91,16 @@ impl Backend for Agreeable {
         &mut self,
         has_waited: &mut bool,
         context: &mut std::task::Context,
-    ) -> Poll<Option<Vec<Answer>>> {
+    ) -> Poll<Option<Outcome>> {
         if std::mem::replace(has_waited, true) {
-            return Poll::Ready(Some(vec![Answer::counted(Command::Update, 1); 4]));
+            let answers = vec![Answer::counted(Command::Update, 1); 4];
+            return Poll::Ready(Some(Outcome { answers, ..Outcome::default() }));
         }
         context.waker().wake_by_ref();
         Poll::Pending
     }
     async fn resume(&mut self, mut flight: bool, _: Vec<Routed>, _: &Cancel) -> Outcome {
-        let answers = std::future::poll_fn(|context| self.poll_flight(&mut flight, context)).await;
-        Outcome { answers: answers.unwrap_or_default(), error: None }
+        std::future::poll_fn(|context| self.poll_flight(&mut flight, context)).await.unwrap_or_default()
     }
     async fn whole(&mut self, statements: Vec<Routed>, ending: Ending, cancel: &Cancel) -> Outcome {
         assert_eq!((statements.len(), ending), (4, Ending::Commit));

@@ -9,7 +9,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use sql::{Answer, Description, Limits, Statement};
+use sql::{Answer, Description, Effects, Limits, Statement};
 use values::{Halt, SqlError, SqlState};
 
 use crate::{Cancel, Feed, Inquiry, Listener, Report};
@@ -99,12 +99,29 @@ pub fn is_conflict(error: &SqlError) -> bool {
 
 /// What the client may now be told.
 #[derive(Debug, Default)]
+#[must_use]
 pub struct Outcome {
-    /// One for each statement before the error. None come with 40001, 40003 or a cancellation. Any beyond the last
-    /// statement's have what the commit's deferred triggers raised and drew.
+    /// One for each statement before the error. None come with 40001, 40003 or a cancellation.
     pub answers: Vec<Answer>,
     /// If every statement has its answer, the error belongs to the commit.
     pub error: Option<SqlError>,
+    /// Those of the statement that failed, or else of the commit. They follow the answers' own, and are no use without them.
+    pub effects: Option<Box<Effects>>,
+}
+
+impl Outcome {
+    pub fn failed(error: SqlError) -> Self {
+        Self { error: Some(error), ..Self::default() }
+    }
+
+    /// Outside a block, the last of a client's `count` statements is reported complete only after its commit's notices.
+    pub(crate) fn bring_notices_forward(&mut self, count: usize) {
+        if let Some(of_commit) = self.effects.as_mut().filter(|it| !it.notices.is_empty())
+            && let Some(last) = count.checked_sub(1).and_then(|last| self.answers.get_mut(last))
+        {
+            last.effects_mut().notices.append(&mut of_commit.notices);
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -134,8 +151,8 @@ pub trait Backend: Clone + Send + 'static {
         time: Option<Duration>,
     ) -> impl Future<Output = Option<Self::Flight>> + Send;
 
-    /// The answers, once it has committed. After `None` the flight is for [`Backend::resume`].
-    fn poll_flight(&mut self, flight: &mut Self::Flight, context: &mut Context) -> Poll<Option<Vec<Answer>>>;
+    /// Its outcome, once it has committed. After `None` the flight is for [`Backend::resume`].
+    fn poll_flight(&mut self, flight: &mut Self::Flight, context: &mut Context) -> Poll<Option<Outcome>>;
 
     /// As [`Backend::whole`], for the statements of a flight, which counts as their first try.
     fn resume(

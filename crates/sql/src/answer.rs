@@ -7,12 +7,12 @@ use account::{Metered, Reservation};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use values::{Notice, SqlError};
+use values::SqlError;
 
-use crate::{Command, Format, Formats};
+use crate::{Command, Effects, Format, Formats, format13};
 
-/// A statement's result: its command tag, columns and rows.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A statement's result: its command tag, columns and rows, and its effects. [`format13`] has its form between nodes.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Answer {
     pub command: Command,
     /// Rows returned or, for a write, changed.
@@ -24,13 +24,10 @@ pub struct Answer {
     pub parameters: Box<[u32]>,
     /// The schema that it ran under may have been changed before the statement was sent: it comes from an
     /// interactive transaction's snapshot, or from an owner that nothing has confirmed.
-    #[serde(skip)]
     pub may_be_outdated: bool,
     /// Its rows would show a later write of its transaction, if they were made only when they are fetched.
     pub reads_afresh: bool,
-    /// Its stored code has defined or truncated something.
-    pub has_defined: bool,
-    pub sequel: Option<Box<crate::steering::Sequel>>,
+    pub effects: Option<Box<Effects>>,
     pub window: Option<Box<crate::window::Window>>,
     /// If that was [asked for](crate::Statement::lists_rows), a hash of each row that a write has updated or deleted. For a
     /// query FOR UPDATE, those of the rows behind each of its own in turn, or none if they are not known.
@@ -38,13 +35,9 @@ pub struct Answer {
     /// As many as were [asked for](crate::locks::Listing), in the order in which it came to them.
     pub locks: Box<[crate::locks::Wanted]>,
     /// Only its database's owner needs this.
-    #[serde(skip)]
     pub guarded: Option<Box<crate::locks::Guarded>>,
-    /// For the client to hear before the answer.
-    pub notices: Box<[Notice]>,
     /// For an EXPLAIN: the pages that its database had to fetch meanwhile, and the time spent waiting for them.
     pub fetched: Option<Box<(u64, std::time::Duration)>>,
-    pub(crate) drew: Option<Box<crate::CurrentValues>>,
     /// The counters of sequences that it read as its version has them.
     pub(crate) read: Option<Box<crate::sequence::readings::Positions>>,
     /// Each row is its length as a big-endian u32, then its fields.
@@ -140,15 +133,12 @@ impl Answer {
             parameters: Box::default(),
             may_be_outdated: false,
             reads_afresh: false,
-            has_defined: false,
-            sequel: None,
+            effects: None,
             window: None,
             listed_rows: Box::default(),
             locks: Box::default(),
             guarded: None,
-            notices: Box::default(),
             fetched: None,
-            drew: None,
             read: None,
             rows: Bytes::new(),
         }
@@ -165,35 +155,45 @@ impl Answer {
         Self { columns: Some(columns), rows, ..Self::counted(command, 1) }
     }
 
-    /// Stands for an error that a transaction has got over, so that a replay can compare it.
-    pub fn of_failure(error: &SqlError) -> Self {
-        Self {
-            rows: postcard::to_stdvec(error).expect("errors serialize").into(),
-            ..Self::counted(Command::Show, 0)
-        }
+    /// For an error that a transaction has got over, so that a replay can compare it.
+    pub fn failed(error: SqlError, effects: Option<Box<Effects>>) -> Self {
+        let mut answer = Self { effects, ..Self::counted(Command::Show, 0) };
+        answer.effects_mut().failure = Some(error.into());
+        answer
     }
 
-    /// The error that it [stands for](Answer::of_failure).
-    pub fn failure(&self) -> Option<SqlError> {
-        (self.command == Command::Show && self.columns.is_none())
-            .then(|| postcard::from_bytes(&self.rows).ok())?
+    pub fn effects(&self) -> &Effects {
+        self.effects.as_deref().unwrap_or(Effects::none())
+    }
+
+    pub fn effects_mut(&mut self) -> &mut Effects {
+        self.effects.get_or_insert_default()
+    }
+
+    /// Adds those of later work.
+    pub fn add_effects(&mut self, later: Option<Box<Effects>>) {
+        match (&mut self.effects, later) {
+            (Some(own), Some(later)) => own.append(*later),
+            (own @ None, later) => *own = later,
+            (Some(_), None) => {}
+        }
     }
 
     /// A digest of all but its rows and its count, those of its cursors, its notices, or the words of its error. A session goes by nothing else. `None` if
     /// it is not that simple.
     pub fn outline(&self) -> Option<[u8; 16]> {
-        let rows = self.failure().map(|error| {
+        let count = format13::spelt(self).is_large().into();
+        let mut bare = Self { count, rows: Bytes::new(), ..self.clone() };
+        if let Some(error) = &self.effects().failure {
+            let error = format13::spelt_error(error, self.effects());
             let kind = (error.state, error.phase(), error.details.as_ref().map(|details| &details.notices));
-            postcard::to_stdvec(&kind).expect("plain data serializes").into()
-        });
-        let mut bare = Self { count: self.is_large().into(), rows: rows.unwrap_or_default(), ..self.clone() };
-        // A session of the last release has sent them by then.
-        if pages::active_format() >= 13 && self.failure().is_none() {
-            let asides = self.notices.iter().filter(|it| crate::steering::Aside::in_notice(it).is_some());
-            bare.notices = asides.cloned().collect();
-        }
-        for cursor in bare.sequel.iter_mut().flat_map(|sequel| &mut sequel.cursors) {
-            (cursor.rows.count, cursor.rows.rows) = (cursor.rows.is_large().into(), Bytes::new());
+            (bare.rows, bare.effects) =
+                (postcard::to_stdvec(&kind).expect("plain data serializes").into(), None);
+        } else if let Some(effects) = &mut bare.effects {
+            effects.notices.clear();
+            for cursor in &mut effects.cursors {
+                (cursor.rows.count, cursor.rows.rows) = (cursor.rows.is_large().into(), Bytes::new());
+            }
         }
         (!self.is_paused() && self.window.is_none()).then(|| bare.digest())
     }
@@ -203,26 +203,9 @@ impl Answer {
         self.rows.len() > 1 << 20
     }
 
-    /// Whether its client or its session would learn anything from it besides its rows and its count.
-    pub fn has_news(&self) -> bool {
-        self.drew.is_some() || !self.notices.is_empty()
-    }
-
-    /// Takes over the notices and the sequence values of work that has no answer of its own.
-    pub fn add_news_of(&mut self, later: Self) {
-        self.drew = match (self.drew.take(), &later.drew) {
-            (Some(mut drew), _) => {
-                drew.learn(&later);
-                Some(drew)
-            }
-            (None, later) => later.clone(),
-        };
-        self.notices = [std::mem::take(&mut self.notices), later.notices].concat().into();
-    }
-
-    /// Whether it has changed what `currval` gives.
-    pub fn has_drawn(&self) -> bool {
-        self.drew.is_some()
+    /// Whether its procedure has more to do.
+    pub fn is_paused(&self) -> bool {
+        self.effects().pause.is_some()
     }
 
     pub fn tag(&self) -> impl std::fmt::Display {
@@ -293,9 +276,7 @@ impl Answer {
     }
 
     pub fn size_in_bytes(&self) -> usize {
-        self.sequel.as_ref().map_or(0, |it| it.size_in_bytes())
-            + self.rows.len()
-            + self.notices.iter().map(Notice::size_in_bytes).sum::<usize>()
+        self.rows.len() + self.effects.as_deref().map_or(0, Effects::size_in_bytes)
     }
 
     /// Keeps `reservation` for as long as any of the rows are in memory, wherever they go.
@@ -306,14 +287,18 @@ impl Answer {
                 &self.0
             }
         }
-        self.sequel.iter_mut().flat_map(|it| &mut it.cursors).for_each(|it| it.rows.tie(reservation.clone()));
+        self.effects
+            .iter_mut()
+            .flat_map(|it| &mut it.cursors)
+            .for_each(|it| it.rows.tie(reservation.clone()));
         self.rows = Bytes::from_owner(Tied(std::mem::take(&mut self.rows), reservation));
     }
 
     /// A strong digest of all that the client is told, and all that its session takes from it for later statements.
     pub fn digest(&self) -> [u8; 16] {
-        let mut hasher = blake3::Hasher::new();
-        let drew = self.drew.as_ref().map(|drew| drew.without_ids());
+        let (mut hasher, spelt) = (blake3::Hasher::new(), format13::spelt(self));
+        let effects = spelt.effects();
+        let drew = effects.drew.as_ref().map(|drew| drew.without_ids());
         // A replay may give another id to a table that its transaction creates.
         let columns = self
             .columns
@@ -325,12 +310,12 @@ impl Answer {
             columns,
             &self.parameters,
             drew,
-            &self.notices,
+            &effects.notices,
             &self.window,
-            self.sequel.as_ref().map(|it| (&it.settings, &it.errands)),
+            effects.leave_work().then_some((&effects.settings, &effects.errands)),
         ));
-        hasher.update(&head.expect("plain data serializes")).update(&self.rows);
-        for cursor in self.sequel.iter().flat_map(|it| &it.cursors) {
+        hasher.update(&head.expect("plain data serializes")).update(&spelt.rows);
+        for cursor in &effects.cursors {
             hasher
                 .update(cursor.name.as_bytes())
                 .update(&cursor.rows.digest())
@@ -343,6 +328,12 @@ impl Answer {
 
     /// Whether it is only a write's non-zero row count.
     pub fn is_nonzero_count(&self) -> bool {
-        self.columns.is_none() && self.count > 0 && self.notices.is_empty() && self.sequel.is_none()
+        let says_more = |it: &Effects| {
+            it.leave_work()
+                || it.may_have_deferred
+                || !it.notices.is_empty()
+                || !it.undone_settings.is_empty()
+        };
+        self.columns.is_none() && self.count > 0 && !self.effects.as_deref().is_some_and(says_more)
     }
 }

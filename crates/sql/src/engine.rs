@@ -79,8 +79,8 @@ pub struct Run {
     pub result: Result<Image, SqlError>,
     /// What became of sequences, in order. It must be kept even if the image is not.
     pub drawn: Vec<Drawn>,
-    /// The locks of the statement that failed. Or else those of the deferred triggers that ended the transaction, with their
-    /// notices and what they drew. It counts as coming after the last answer, and is `None` if there is nothing in it.
+    /// The locks and effects of the statement that failed, or else of the deferred triggers that ended the transaction.
+    /// It counts as coming after the last answer, and is `None` if there is nothing in it.
     pub unanswered: Option<Box<Answer>>,
     pub footprint: crate::locks::Footprint,
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use pages::Image;
 
 use crate::{
-    Answer, Arguments, DatabaseId, Notifications, Settings, Statement,
+    Answer, Arguments, DatabaseId, Notifications, Reached, Settings, Statement,
     asking::{Attention, Client, Sender, Wants},
     feed::{Captured, Event},
     steering::Setting,
@@ -157,8 +157,7 @@ impl Owed {
             }
         }
         let unheard = previous.filter(|_| late.sender.attention == Attention::Last);
-        owed.set_since =
-            unheard.and_then(|it| it.sequel.as_ref()).map(|it| it.settings.clone()).unwrap_or_default();
+        owed.set_since = unheard.map(|it| it.effects().settings.clone()).unwrap_or_default();
         owed.put_on(image)
     }
 
@@ -170,12 +169,14 @@ impl Owed {
     /// The statement that fires the triggers which are still deferred.
     pub(crate) fn last_statement(&self) -> Option<Statement> {
         let deferring = self.deferred_by.as_deref()?;
+        // A session reads nothing beyond a COMMIT until that is answered.
+        let is_heard = deferring.naming.reached == Reached::ByConnection && !crate::format13::is_active();
         Some(Statement {
             template: FIRING.into(),
             arguments: Arguments::default(),
             seed: !deferring.seed,
             sender: Sender {
-                attention: Attention::Ending,
+                attention: if is_heard { Attention::Last } else { Attention::Ending },
                 may_be_asked: deferring.sender.may_be_asked & Wants::OF_STRANGERS,
                 client: deferring.sender.client.clone(),
             },

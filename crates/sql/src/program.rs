@@ -64,9 +64,9 @@ pub fn run(
             Flow::Failed => {
                 let mark = (image.clone(), output.drawn.len());
                 let error = run_stretch(&image, &[first], false, output)?.err();
-                output.unanswered = None;
+                let effects = output.unanswered.take().and_then(|it| it.effects);
                 output.answers.truncate(if error.is_some() { at } else { end });
-                output.answers.extend(error.as_ref().map(Answer::of_failure));
+                output.answers.extend(error.map(|error| Answer::failed(error, effects)));
                 Some(mark)
             }
             Flow::RollBack => {

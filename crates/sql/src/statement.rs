@@ -111,7 +111,7 @@ pub struct Statement {
 pub enum Flow {
     /// If it fails, that is the end.
     Run,
-    /// It has failed before, and its transaction went on. Its error is its [answer](crate::Answer::of_failure).
+    /// It has failed before, and its transaction went on. Its error is its [answer](crate::Answer::failed).
     Failed,
     /// It undoes the statements from the first that has its `savepoint`, or a later one.
     RollBack,

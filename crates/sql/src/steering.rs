@@ -5,7 +5,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pages::Image;
 use serde::{Deserialize, Serialize};
-use values::{Level, Notice, Phase, SqlError, SqlState};
 
 use crate::{Answer, Arguments, Effect, Engine, Naming, RunOptions, Statement, Stop};
 
@@ -29,15 +28,6 @@ pub struct Resumption {
     pub answer: Option<Answer>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sequel {
-    pub errands: Vec<Errand>,
-    /// If the code has not ended: what it waits for, and its frame.
-    pub pause: Option<(Awaited, Bytes)>,
-    pub cursors: Vec<LeftOpen>,
-    pub settings: Vec<Setting>,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Setting {
     /// In lower case.
@@ -45,40 +35,6 @@ pub struct Setting {
     /// `None` for RESET.
     pub value: Option<String>,
     pub is_local: bool,
-}
-
-/// What the engine tells a session, and no client is shown. It travels as a notice, since those go with errors and commits too.
-#[derive(Clone, Copy)]
-pub enum Aside<'a> {
-    /// Stored code has set this new setting, and that was undone. So it is empty, and no longer unknown.
-    Undone(&'a str),
-    /// Triggers may be waiting for COMMIT, and must then [be told](Statement::late_settings) how the session stands.
-    MayDefer,
-}
-
-impl<'a> Aside<'a> {
-    const UNDONE: &'static str = "stored code has undone the setting ";
-    const MAY_DEFER: &'static str = "triggers may be deferred";
-
-    pub(crate) fn to_notice(self) -> Notice {
-        let message = match self {
-            Self::Undone(name) => [Self::UNDONE, name].concat(),
-            Self::MayDefer => Self::MAY_DEFER.into(),
-        };
-        Notice {
-            level: Level::Debug,
-            report: SqlError::new(SqlState::NOTICE, message).in_phase(Phase::Parse),
-        }
-    }
-
-    pub fn in_notice(Notice { level, report }: &'a Notice) -> Option<Self> {
-        match &*report.message {
-            // RAISE cannot spell that phase.
-            _ if (*level, report.phase()) != (Level::Debug, Phase::Parse) => None,
-            Self::MAY_DEFER => Some(Self::MayDefer),
-            other => other.strip_prefix(Self::UNDONE).map(Self::Undone),
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,7 +48,7 @@ pub enum Awaited {
     Answer,
     Commit,
     Rollback,
-    /// It has failed, and waits only for its errands. Its error is in the place of its frame. No peer is ever sent this.
+    /// It has [failed](crate::Effects::failure), and waits only for its errands. No peer is ever sent this.
     Failure,
 }
 
@@ -101,28 +57,6 @@ pub struct LeftOpen {
     pub name: String,
     pub rows: Answer,
     pub position: i64,
-}
-
-impl Sequel {
-    /// See [`Awaited::Failure`].
-    pub fn failure(&self) -> Option<SqlError> {
-        postcard::from_bytes(&self.pause.as_ref().filter(|it| it.0 == Awaited::Failure)?.1).ok()
-    }
-
-    pub(crate) fn size_in_bytes(&self) -> usize {
-        let errands = self.errands.iter().map(|it| it.text.len() + it.arguments.size_in_bytes());
-        errands
-            .chain(self.pause.iter().map(|it| it.1.len()))
-            .chain(self.cursors.iter().map(|it| it.rows.size_in_bytes()))
-            .chain(self.settings.iter().flat_map(|it| &it.value).map(String::len))
-            .sum()
-    }
-}
-
-impl Answer {
-    pub fn is_paused(&self) -> bool {
-        self.sequel.as_ref().is_some_and(|it| it.pause.is_some())
-    }
 }
 
 impl Statement {

@@ -7,8 +7,8 @@ use account::Metered;
 use values::{Env, Phase, Result, SqlError, SqlState, Value, Zone, fail};
 
 use crate::{
-    Answer, Column, Command, Description, Format, Formats, Progress, Reached, Source, Statement, Stop,
-    advisory, define, naming, oids, permit,
+    Answer, Column, Command, Description, Effects, Format, Formats, Progress, Reached, Source, Statement,
+    Stop, advisory, define, naming, oids, permit,
     plan::{HiddenCatalogs, Plan, Step, Work},
     program::Output,
     rights::{Authority, Rights},
@@ -32,6 +32,7 @@ pub struct Transaction<'a> {
     carried: run::Carried,
     moves_table: bool,
     has_moved_table: bool,
+    of_failure: Option<Box<Effects>>,
 }
 
 impl<'a> Transaction<'a> {
@@ -52,6 +53,7 @@ impl<'a> Transaction<'a> {
             carried,
             moves_table,
             has_moved_table,
+            of_failure: None,
         }
     }
 
@@ -178,8 +180,12 @@ impl<'a> Transaction<'a> {
             }
             match with_locks(answer, &mut context.locks) {
                 (answer, Ok(())) => answers.push(answer),
-                (effects, Err(error)) => {
-                    *unanswered = (!effects.locks.is_empty() && !is_question).then(|| effects.into());
+                (mut failed, Err(error)) => {
+                    failed.effects = self.of_failure.take();
+                    if statement.naming.sees_schemas && !crate::format13::is_active() {
+                        failed.effects_mut().drew = Some(context.counters.drew.take().unwrap_or_default());
+                    }
+                    *unanswered = if_any(failed).filter(|_| !is_question);
                     return Err(error);
                 }
             }
@@ -191,11 +197,17 @@ impl<'a> Transaction<'a> {
             let mut context = self.connection.context();
             context.counters.end(answers.len(), true, drawn);
             context.owed.deferred_by = None;
-            let (mut effects, fired) = with_locks(fired, &mut context.locks);
+            let (mut of_commit, fired) = with_locks(fired, &mut context.locks);
+            let Effects { notices, mut drew, mut settings, undone_settings, .. } =
+                *of_commit.effects.take().or(self.of_failure.take()).unwrap_or_default();
             if fired.is_err() && statement.naming.sees_schemas {
-                effects.drew = context.counters.drew.take();
+                drew = context.counters.drew.take();
             }
-            *unanswered = (!effects.locks.is_empty() || effects.has_news()).then(|| effects.into());
+            // Only these outlast the transaction.
+            settings.retain(|it| !it.is_local);
+            of_commit.effects =
+                Effects { notices, drew, settings, undone_settings, ..Effects::default() }.boxed();
+            *unanswered = if_any(of_commit);
             fired?;
         }
         progress.inspect(|progress| progress.begin(None));
@@ -313,8 +325,10 @@ impl<'a> Transaction<'a> {
         answer.read = self.connection.context().counters.read.take();
         if plan.writes || (may_interpret && statement.may_write()) {
             Counters::store(self.connection)?;
-            answer.drew =
-                self.connection.context().counters.drew.take().filter(|_| statement.naming.sees_schemas);
+            let drew = self.connection.context().counters.drew.take();
+            if drew.is_some() && statement.naming.sees_schemas {
+                answer.effects_mut().drew = drew;
+            }
             if !statement.read_only && !statement.sets_sequence() {
                 self.analyze_if_due(plan, statement.seed, answer.count)?;
             }
@@ -369,10 +383,12 @@ impl<'a> Transaction<'a> {
         plan: &Plan,
         statement: &Statement,
     ) -> Result<Answer> {
+        let mut of_failure = None;
         let (answer, redefined) =
-            stored::within(runner.connection, self.schema.clone(), plan, statement, || {
+            stored::within(runner.connection, self.schema.clone(), plan, statement, &mut of_failure, || {
                 self.work(runner, plan, statement)
             });
+        self.of_failure = of_failure;
         *self.defined |= redefined.is_some();
         if let (Ok(_), Some(schema)) = (&answer, redefined) {
             self.schema = self.caches.schema(&schema.catalog.encode(), || Ok((*schema.catalog).clone()))?;
@@ -499,6 +515,11 @@ fn with_locks(outcome: Result<Answer>, locks: &mut crate::locks::Notes) -> (Answ
     };
     locks.list_in(&mut answer);
     (answer, outcome)
+}
+
+/// For [`Run::unanswered`](crate::Run::unanswered).
+fn if_any(unanswered: Answer) -> Option<Box<Answer>> {
+    (!unanswered.locks.is_empty() || unanswered.effects.is_some()).then(|| unanswered.into())
 }
 
 /// PostgreSQL reads a prepared statement's literals in the zone in which it last parsed it, and it parses

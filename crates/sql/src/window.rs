@@ -148,7 +148,7 @@ impl<'a> Cutter<'a> {
         let notices = connection.context().running.as_ref().map(|running| running.notices.clone());
         let mut answer = Answer {
             columns: self.plan.columns.clone(),
-            notices: notices.unwrap_or_default().into(),
+            effects: crate::Effects { notices: notices.unwrap_or_default(), ..Default::default() }.boxed(),
             window: Some(self.window.into()),
             rows: rows.to_vec().into(),
             ..Answer::counted(self.plan.command, self.count)

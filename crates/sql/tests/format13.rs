@@ -21,6 +21,13 @@ const SCHEMA: &str = "CREATE TABLE entries (id serial PRIMARY KEY, cents int CHE
 fn answers_are_those_of_the_last_release() {
     let mut database = Database::new();
     assert!(!database.run(SCHEMA).contains("ERROR"));
+    check(&database, false);
+    bucket::format::begin_with_the_oldest();
+    check(&database, true);
+}
+
+/// Whichever format is active, an answer means the same, and has the same digest and outline.
+fn check(database: &Database, is_format_13: bool) {
     for line in include_str!("format13.txt").lines() {
         let fields = Vec::from_iter(line.split(' ').map(|it| hex::decode(it).unwrap()));
         let [sent, answered, digest, outline] = &fields[..] else { panic!("a line has four fields") };
@@ -28,9 +35,16 @@ fn answers_are_those_of_the_last_release() {
         let text = statement.template.clone();
         assert_eq!(postcard::to_stdvec(&statement).unwrap(), *sent, "{text}");
         let mut run = attempt(&database.engine, &database.image, &[statement], &options(false)).unwrap();
-        let theirs: Answer = postcard::from_bytes(answered).unwrap();
-        for answer in [run.answers.remove(0), theirs] {
-            assert_eq!(postcard::to_stdvec(&answer).unwrap(), *answered, "{text}");
+        let (ours, theirs) = (run.answers.remove(0), postcard::from_bytes::<Answer>(answered).unwrap());
+        assert_eq!(ours.effects().undone_settings, theirs.effects().undone_settings, "{text}");
+        assert_eq!(ours.effects().may_have_deferred, theirs.effects().may_have_deferred, "{text}");
+        assert_eq!(ours.effects().notices, theirs.effects().notices, "{text}");
+        for answer in [ours, theirs] {
+            let bytes = postcard::to_stdvec(&answer).unwrap();
+            match is_format_13 {
+                true => assert_eq!(bytes, *answered, "{text}"),
+                false => assert_eq!(postcard::from_bytes::<Answer>(&bytes).unwrap(), answer, "{text}"),
+            }
             assert_eq!(answer.digest()[..], *digest, "{text}");
             assert_eq!(answer.outline().unwrap()[..], *outline, "{text}");
         }

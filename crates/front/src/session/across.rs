@@ -12,11 +12,11 @@ use pages::Image;
 use sql::{
     ALWAYS_THERE, Answer, Command, Sessions, Statement,
     scan::{Query, Scanned},
-    steering::{Awaited, Errand, Resumption, Sequel, Steering},
+    steering::{Awaited, Errand, Resumption, Steering},
 };
 use values::{Result, SqlError, fail};
 
-use super::{Session, TEXT, pending::Reply, presumed::Presumed, transaction::not_committed};
+use super::{Session, TEXT, effects::Place, pending::Reply, presumed::Presumed, transaction::not_committed};
 use crate::{Backend, Ending, Outcome};
 
 pub fn may_run_across(query: &Query, database: &str) -> bool {
@@ -74,7 +74,7 @@ impl<B: Backend> Session<'_, B> {
     async fn procedures(&mut self) -> Result<Image> {
         let (routed, limit) =
             (self.routed(ALWAYS_THERE.into(), Statement::list_procedures()).await?, self.time_limit());
-        let Outcome { mut answers, error } = {
+        let Outcome { mut answers, error, .. } = {
             let read = pin!(self.backend.whole(vec![routed], Ending::Commit, &self.cancel));
             self.watch.limit(limit, &self.cancel, read).await
         };
@@ -166,9 +166,10 @@ impl<B: Backend> Session<'_, B> {
                     self.evaluate_call(call).await??
                 }
             };
-            let sequel = *answer.sequel.take().unwrap_or_default();
-            let (failure, Sequel { errands, pause, cursors, settings }) = (sequel.failure(), sequel);
-            if !settings.is_empty() {
+            let effects = answer.effects_mut();
+            let (errands, pause, failure) =
+                (std::mem::take(&mut effects.errands), effects.pause.take(), effects.failure.take());
+            if !effects.settings.is_empty() {
                 return Err(SqlError::unsupported(
                     "SET in a procedure across databases",
                     "Send it from the client.",
@@ -186,16 +187,17 @@ impl<B: Backend> Session<'_, B> {
             let Some((awaited, frame)) = pause else {
                 if self.call_has_committed {
                     self.end_transaction(Ending::Commit).boxed().await?;
-                } else if !cursors.is_empty() {
+                } else if !answer.effects().cursors.is_empty() {
                     self.run_pending_in_passing().await?;
-                    let place = self.portals.next_id();
-                    self.adopt_cursors(&ALWAYS_THERE.into(), place, None, cursors, &answer);
+                    let place = Place { portal: self.portals.next_id(), query: None };
+                    let notices = self.take_effects(&ALWAYS_THERE.into(), Some(place), &mut answer);
+                    self.tell(&notices);
                 }
                 return Ok(Some(answer));
             };
-            self.tell(&answer.notices);
+            self.hear(&mut answer);
             self.count_replies();
-            failure.map_or(Ok(()), Err)?;
+            failure.map_or(Ok(()), |error| Err(*error))?;
             let mut given = None;
             if awaited == Awaited::Answer {
                 self.run_pending_in_passing().await?;

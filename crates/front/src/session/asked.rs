@@ -1,4 +1,4 @@
-//! Gives stored code what it [needs of the session](sql::asking), and takes on what it has changed there.
+//! Gives stored code what it [needs of the session](sql::asking).
 
 use std::sync::Arc;
 
@@ -7,7 +7,7 @@ use sql::{
     Reached, Statement,
     asking::{Attention, Client, Numbers, Question, Wants},
     scan::{Control, Query, Scanned},
-    steering::{Errand, Setting},
+    steering::Errand,
 };
 use values::{Result, SqlError};
 
@@ -29,7 +29,7 @@ pub struct Asked {
     /// The text that is being run, with the number of its statements.
     pub query: Option<(Arc<str>, usize)>,
     /// What the awaited statement has left to do.
-    errands: Vec<Errand>,
+    pub errands: Vec<Errand>,
 }
 
 impl Asked {
@@ -139,22 +139,5 @@ impl<B: Backend> Session<'_, B> {
             }
         }
         Ok(())
-    }
-
-    /// Its transaction may have committed, so this cannot fail.
-    pub(super) fn adopt(&mut self, database: &Arc<str>, errands: Vec<Errand>, settings: Vec<Setting>) {
-        if *database != self.own {
-            return;
-        }
-        self.asked.errands = errands;
-        for Setting { name, value, is_local } in settings {
-            let changed = self.settings.change(is_local, |settings| match &value {
-                Some(value) => settings.set_from_text(&name, value),
-                None => settings.reset(&name, &self.initial),
-            });
-            if let Err(error) = changed {
-                self.closed = Some(error.into());
-            }
-        }
     }
 }

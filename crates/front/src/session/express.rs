@@ -31,8 +31,8 @@ const PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Launched<F> {
     flight: F,
-    /// If it has committed, but its procedure has more to do.
-    answers: Option<Vec<Answer>>,
+    /// If it has committed, but its procedure has more to do, or its replies must report a setting.
+    outcome: Option<Outcome>,
     /// How much of its time it has had.
     spent: Duration,
 }
@@ -42,6 +42,12 @@ pub struct Launched<F> {
 pub enum Left {
     Replies,
     Request,
+}
+
+/// Whether a transaction that has committed needs no other replies than its script has room for.
+fn follows_script(outcome: &Outcome) -> bool {
+    !outcome.answers.first().is_some_and(Answer::is_paused)
+        && outcome.effects.as_ref().is_none_or(|it| it.settings.is_empty())
 }
 
 impl<B: Backend> Session<'_, B> {
@@ -93,27 +99,27 @@ impl<B: Backend> Session<'_, B> {
             }
             let Some(mut flight) = self.backend.launch(statements, time.limit()).await else { break };
             let deadline = Some(began + time.0.min(PATIENCE));
-            let answers = tokio::select! {
+            let outcome = tokio::select! {
                 biased;
-                answers = poll_fn(|context| self.backend.poll_flight(&mut flight, context)) => answers,
+                outcome = poll_fn(|context| self.backend.poll_flight(&mut flight, context)) => outcome,
                 () = poll_fn(|context| alarm.poll(context, deadline)) => None,
                 () = link.due_and_hang_up().1 => None,
             };
-            let answers = match answers {
-                Some(answers) if !answers.first().is_some_and(Answer::is_paused) => answers,
-                answers => {
+            let outcome = match outcome {
+                Some(outcome) if follows_script(&outcome) => outcome,
+                outcome => {
                     self.launched = Some(Box::new(Launched {
                         flight,
-                        answers,
+                        outcome,
                         spent: (front.host.now() - began).min(PATIENCE),
                     }));
                     break;
                 }
             };
             if is_tracked && let Some(sent) = self.pending.tracked.take() {
-                self.record_usage(*sent, &answers);
+                self.record_usage(*sent, &outcome.answers);
             }
-            let is_resized = self.follow(&mut script, answers)?;
+            let is_resized = self.follow(&mut script, outcome)?;
             link.consume(bytes);
             if !link.try_send(&mut self.replies)? {
                 self.count_replies();
@@ -144,26 +150,33 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// Returns whether the session may now hold more or less memory than before.
-    fn follow(&mut self, script: &mut Script, answers: Vec<Answer>) -> Result<bool> {
+    fn follow(&mut self, script: &mut Script, mut outcome: Outcome) -> Result<bool> {
+        outcome.bring_notices_forward(script.gaps.len());
+        let Outcome { answers, effects, error: _ } = outcome;
         if answers.len() != script.gaps.len() {
             fail!(OUTCOME_UNKNOWN, "a database's owner left a statement unanswered");
         }
-        let (mut copied, mut has_drawn) = (0, false);
+        let (mut copied, mut has_effects) = (0, effects.is_some());
         for (Gap { at, database, describe, formats, fetch }, mut answer) in script.gaps.drain(..).zip(answers)
         {
             self.replies.put(&script.replies.bytes[std::mem::replace(&mut copied, at)..at]);
-            has_drawn |= answer.has_drawn();
+            has_effects |= answer.effects.is_some();
+            let notices = self.take_effects(&database, None, &mut answer);
+            self.tell(&notices);
             self.used.of(&database).count_rows(&answer);
             self.show_origins(&database, &mut answer);
             self.answer(Reply::Rows { describe, formats, fetch: fetch.map(|it| *it) }, answer);
         }
+        self.hear_unanswered(effects);
         self.replies.put(&script.replies.bytes[copied..]);
+        self.block.may_have_deferred = false;
         self.count_transaction(true);
         if script.ends_unnamed {
             self.statements.remove("");
         }
-        let is_resized =
-            has_drawn || script.has_closed || script.parsed.iter().any(|prepared| !prepared.name.is_empty());
+        let is_resized = has_effects
+            || script.has_closed
+            || script.parsed.iter().any(|prepared| !prepared.name.is_empty());
         script
             .parsed
             .drain(..)
@@ -178,8 +191,8 @@ impl<B: Backend> Session<'_, B> {
         statements: Vec<Routed>,
         time: Allowance,
     ) -> Outcome {
-        if let Some(answers) = launched.answers {
-            return Outcome { answers, error: None };
+        if let Some(outcome) = launched.outcome {
+            return outcome;
         }
         let resumed = pin!(self.backend.resume(launched.flight, statements, &self.cancel));
         self.watch

@@ -477,7 +477,7 @@ impl<B: Backend> Session<'_, B> {
                 portal.state = State::Rest(rest);
                 self.begin_outflow(source, 0);
             }
-            (State::Rest(rest), _) => self.answer_for_now(None, reply, rest),
+            (State::Rest(rest), _) => self.answer_for_now(None, reply, rest, &[]),
             (State::Run | State::Failed, _) => fail!(WRONG_OBJECT_STATE, "portal \"{name}\" cannot be run"),
         }
         Ok(())

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use sql::{Answer, scan::Declaration, steering::LeftOpen};
 
-use super::{Session, cursor::Cursor, portal::PortalId};
+use super::{Session, cursor::Cursor, effects::Place};
 use crate::Backend;
 
 #[derive(Clone, PartialEq, Eq)]
@@ -30,13 +30,12 @@ impl<B: Backend> Session<'_, B> {
     pub(super) fn adopt_cursors(
         &mut self,
         database: &Arc<str>,
-        place: PortalId,
-        query: Option<u64>,
+        Place { portal, query }: Place,
         cursors: Vec<LeftOpen>,
         answer: &Answer,
     ) {
         let opener = if *database == self.own { Opener::OwnCode } else { Opener::Stranger(database.clone()) };
-        let mut ids = place.reserved();
+        let mut ids = portal.reserved();
         for LeftOpen { name, mut rows, mut position } in cursors {
             let is_namesake = |cursor: &Cursor| cursor.declaration.name == name;
             self.portals.cursors.retain(|it| !(is_namesake(it) && it.opener == opener));

@@ -68,7 +68,9 @@ impl<B: Backend> Session<'_, B> {
                 &RunOptions { locking, cancel: options.cancel.clone(), ..*options },
             )
         };
-        let Run { mut answers, result, drawn, .. } = self.locally(image.clone(), statement, act).await?;
+        let Run { mut answers, result, drawn, unanswered, .. } =
+            self.locally(image.clone(), statement, act).await?;
+        self.hear_unanswered(unanswered.and_then(|it| it.effects));
         // No owner will hear of this run, so it must have done nothing but answer.
         if result?.bytes_written_since(&image) > 0 || !drawn.is_empty() || !answers[0].locks.is_empty() {
             return Err(SqlError::unsupported(

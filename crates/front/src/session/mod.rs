@@ -22,6 +22,7 @@ mod control;
 mod copying;
 mod cursor;
 mod dotted;
+mod effects;
 mod express;
 mod extended;
 mod fairness;

@@ -170,7 +170,7 @@ impl<B: Backend> Session<'_, B> {
     /// `detached` is for a query whose transaction has ended.
     pub(super) async fn window_after(&mut self, last: &Window, detached: Option<Routed>) -> Result<Answer> {
         let mut answer = self.window(last.query, last.number + 1, detached, |it| it.follows(last)).await?;
-        self.tell(&std::mem::take(&mut answer.notices));
+        self.tell(&answer.effects.take().map(|it| it.notices).unwrap_or_default());
         Ok(answer)
     }
 

@@ -5,21 +5,18 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use sql::{
-    Answer, Flow, Formats, Statement,
-    asking::Attention,
-    scan::Declaration,
-    steering::{Aside, Sequel},
-};
-use values::{Level, Notice, Result, SqlError, SqlState, fail};
+use sql::{Answer, Effects, Flow, Formats, Statement, asking::Attention, scan::Declaration};
+use values::{Result, SqlError, SqlState, fail};
 
 use super::{
     Session,
+    effects::Place,
     outflow::CopyOut,
     portal::{PortalId, State},
     prepared::Prepared,
     rewind::{Mark, concerns_them_all},
     savepoint::Savepoint,
+    transaction::Status,
 };
 use crate::{Backend, Outcome, Routed, limits::Limit, roles};
 
@@ -350,12 +347,15 @@ impl<B: Backend> Session<'_, B> {
 
     /// Fills the gaps with the answers. A statement's error takes the session back and is returned
     /// as the outer one; an error after the last answer belongs to the commit, and is the inner one.
-    pub(super) fn fill_gaps(&mut self, outcome: Outcome) -> Result<Option<SqlError>> {
+    pub(super) fn fill_gaps(&mut self, mut outcome: Outcome) -> Result<Option<SqlError>> {
         let Some(first) = self.pending.gaps.first().map(|gap| gap.at) else {
             self.revise();
-            self.hear_commit(outcome.answers, outcome.error.as_ref());
+            self.hear_commit(outcome.answers, outcome.effects, outcome.error.as_ref());
             return Ok(outcome.error);
         };
+        if matches!(self.block.status, Status::Idle) {
+            outcome.bring_notices_forward(self.pending.len());
+        }
         let ran_ahead = self.replies.split_off(first);
         let (gaps, mut answers) = (std::mem::take(&mut self.pending.gaps), outcome.answers.into_iter());
         let mut copied = 0;
@@ -367,8 +367,11 @@ impl<B: Backend> Session<'_, B> {
                     SqlError::new(SqlState::OUTCOME_UNKNOWN, "a database's owner left a statement unanswered")
                 });
                 self.rewind(gap.mark, &error);
-                self.drew.forget();
+                if outcome.effects.as_ref().is_none_or(|it| it.drew.is_none()) {
+                    self.drew.forget();
+                }
                 self.revise();
+                self.hear_unanswered(outcome.effects);
                 self.note_failure(gap.query);
                 if let Reply::Rows { fetch: Some(fetch), .. } = &gap.reply {
                     self.pending.failed = Some(fetch.prepared.clone());
@@ -384,34 +387,29 @@ impl<B: Backend> Session<'_, B> {
             if gap.writes {
                 self.portals.cursors.iter_mut().for_each(|cursor| cursor.note_write(&answer));
             }
-            if let Some(sequel) = answer.sequel.take() {
-                let Sequel { cursors, errands, settings, pause: _ } = *sequel;
-                if gap.expects_cursors {
-                    self.adopt_cursors(&gap.database, gap.place, Some(gap.query), cursors, &answer);
-                }
-                self.adopt(&gap.database, errands, settings);
-            }
-            if answer.has_defined {
-                self.note_stored_definition(&gap.database);
-            }
+            let place = gap.expects_cursors.then_some(Place { portal: gap.place, query: Some(gap.query) });
+            let notices = self.take_effects(&gap.database, place, &mut answer);
             self.used.of(&gap.database).count_rows(&answer);
             self.show_origins(&gap.database, &mut answer);
-            self.answer_for_now(Some(gap.query), gap.reply, answer);
+            self.answer_for_now(Some(gap.query), gap.reply, answer, &notices);
         }
         self.replies.extend_from(&ran_ahead, copied..ran_ahead.bytes.len());
         self.stop_noting_changes();
         // A later statement of the same call may have had an earlier one run again.
         self.revise();
-        self.hear_commit(answers, outcome.error.as_ref());
+        self.hear_commit(answers, outcome.effects, outcome.error.as_ref());
         Ok(outcome.error)
     }
 
     /// For the answers that no statement of the client's is waiting for.
-    fn hear_commit(&mut self, answers: impl IntoIterator<Item = Answer>, error: Option<&SqlError>) {
-        for answer in answers {
-            self.drew.learn(&answer);
-            self.tell(&answer.notices);
-        }
+    fn hear_commit(
+        &mut self,
+        answers: impl IntoIterator<Item = Answer>,
+        effects: Option<Box<Effects>>,
+        error: Option<&SqlError>,
+    ) {
+        answers.into_iter().for_each(|mut answer| self.hear(&mut answer));
+        self.hear_unanswered(effects);
         // A commit that was stopped, or whose outcome is unknown, does not say what its deferred triggers drew.
         let is_untold = |error| concerns_them_all(error) && !crate::backend::is_conflict(error);
         if self.block.may_have_deferred && error.is_some_and(is_untold) {
@@ -432,33 +430,8 @@ impl<B: Backend> Session<'_, B> {
         }
     }
 
-    /// Sends those that `client_min_messages` lets through.
-    pub(super) fn tell(&mut self, notices: &[Notice]) {
-        if notices.is_empty() {
-            return;
-        }
-        self.tell_from(self.least_level(), notices);
-    }
-
-    pub(super) fn least_level(&self) -> Level {
-        let least = self.settings.current.get("client_min_messages").unwrap_or_default().to_uppercase();
-        Level::ALL.into_iter().find(|level| least.starts_with(level.name())).unwrap_or(Level::Info)
-    }
-
-    pub(super) fn tell_from(&mut self, least: Level, notices: &[Notice]) {
-        for notice in notices {
-            match Aside::in_notice(notice) {
-                Some(Aside::Undone(name)) => self.settings.keep_name(name),
-                Some(Aside::MayDefer) => self.block.may_have_deferred = true,
-                None if notice.level < least => {}
-                None => self.replies.error(crate::wire::Severity::Notice(notice.level), &notice.report),
-            }
-        }
-    }
-
     pub(super) fn answer(&mut self, reply: Reply, mut answer: Answer) {
-        self.drew.learn(&answer);
-        self.tell(&std::mem::take(&mut answer.notices));
+        self.hear(&mut answer);
         let (describe, formats, fetch) = match reply {
             Reply::Rows { describe, formats, fetch } => (describe, formats, fetch),
             Reply::Copy(out) => return self.answer_copy(out, &answer),

@@ -9,7 +9,7 @@ use std::{pin::pin, sync::Arc};
 use pages::Image;
 use sql::{
     Answer,
-    steering::{Aside, Resumption, Sequel, Steering},
+    steering::{Resumption, Steering},
 };
 use values::{Notice, Result, SqlError, SqlState, fail};
 
@@ -57,20 +57,22 @@ impl<B: Backend> Session<'_, B> {
             batch.time.0 =
                 time.limit().map_or(time.0, |limit| limit.saturating_sub(self.front.host.now() - began));
             let mut answer = outcome.answers.remove(0);
-            outcome.answers.drain(..).for_each(|of_commit| answer.add_news_of(of_commit));
+            let later = outcome.answers.into_iter().map(|it| it.effects).chain([outcome.effects]);
+            later.for_each(|effects| answer.add_effects(effects));
             outcome = match self.go_on(&mut batch, answer, &mut notices).await {
                 Ok(next) => self.run_audited(&mut batch, ending, next).await,
-                Err(error) => Outcome { answers: Vec::new(), error: Some(error) },
+                Err(error) => Outcome::failed(error),
             };
         }
         match (outcome.error.take(), outcome.answers.first_mut()) {
-            (Some(mut error), _) if self.call_has_committed => {
+            (Some(mut error), answer) if self.call_has_committed => {
                 error.details.get_or_insert_default().notices.splice(..0, notices);
-                return Outcome { answers: Vec::new(), error: Some(error.in_phase(values::Phase::Execute)) };
+                let effects = outcome.effects.filter(|_| answer.is_none());
+                return Outcome { effects, ..Outcome::failed(error.in_phase(values::Phase::Execute)) };
             }
-            (error, Some(answer)) if answer.is_paused() => return Outcome { answers: Vec::new(), error },
+            (error, Some(answer)) if answer.is_paused() => return Outcome { error, ..Outcome::default() },
             (None, Some(answer)) if std::mem::take(&mut self.call_has_committed) => {
-                answer.notices = [&notices[..], &answer.notices].concat().into()
+                answer.effects_mut().notices.splice(..0, notices);
             }
             (error, _) => outcome.error = error,
         }
@@ -81,28 +83,23 @@ impl<B: Backend> Session<'_, B> {
     async fn go_on(
         &mut self,
         batch: &mut Batch,
-        answer: Answer,
+        mut answer: Answer,
         notices: &mut Vec<Notice>,
     ) -> Result<Outcome> {
+        let (database, mut statement) =
+            (batch.statements[0].database.clone(), batch.statements[0].statement.clone());
+        let pause = answer.effects_mut().pause.take();
+        notices.extend(self.take_effects(&database, None, &mut answer));
+        self.settings.end_transaction(true);
         self.report_changes("committed");
         self.end_checkpoint();
-        self.drew.learn(&answer);
-        let (asides, raised): (Vec<_>, Vec<_>) =
-            answer.notices.into_iter().partition(|it| Aside::in_notice(it).is_some());
-        self.tell(&asides);
-        notices.extend(raised);
         if notices.iter().map(Notice::size_in_bytes).sum::<usize>() > MAX_NOTICE_BYTES {
             fail!(LIMIT_EXCEEDED, "a statement's notices may take {} MiB", MAX_NOTICE_BYTES >> 20);
         } else if batch.time.0.is_zero() {
             return Err(sql::timed_out());
         }
         self.spend_on(None, 1).await?;
-        let (database, mut statement) =
-            (batch.statements[0].database.clone(), batch.statements[0].statement.clone());
         self.check_access(|access| access.check_reading(&database))?;
-        let Sequel { pause, settings, .. } = *answer.sequel.unwrap_or_default();
-        self.adopt(&database, Vec::new(), settings);
-        self.settings.end_transaction(true);
         let resumption = pause.map(|(_, frame)| Resumption { frame, answer: None });
         (statement.steering, statement.is_unaudited) = (Steering::Alone(resumption.map(Arc::new)), true);
         statement.sender.may_be_asked &= sql::asking::Wants::LENDERS;

@@ -8,8 +8,8 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
-use sql::{Answer, Column, steering::Aside};
-use values::{Level, SqlError};
+use sql::{Answer, Column};
+use values::{Level, Notice, SqlError};
 
 use super::{
     Session,
@@ -78,18 +78,24 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// As [`Session::answer`], for a statement that has run, or with `None` for the rest of its portal's rows.
-    pub(super) fn answer_for_now(&mut self, query: Option<u64>, reply: Reply, mut answer: Answer) {
+    pub(super) fn answer_for_now(
+        &mut self,
+        query: Option<u64>,
+        reply: Reply,
+        answer: Answer,
+        notices: &[Notice],
+    ) {
         let portal =
             if let Reply::Rows { fetch: Some(fetch), .. } = &reply { Some(fetch.portal) } else { None };
         let has_just_run = query.is_some();
         let query = self.revisions().and_then(|revisions| {
             query.or_else(|| revisions.sources.get(&portal?).copied()).filter(|&it| revisions.unheard.has(it))
         });
+        let start = self.replies.bytes.len();
+        self.tell(notices);
         let Some(query) = query.filter(|_| answer.window.is_none()) else {
             return self.answer(reply, answer);
         };
-        let start = self.replies.bytes.len();
-        self.tell(&std::mem::take(&mut answer.notices));
         if has_just_run {
             self.note_draft(query, start, Saying::Notices(self.least_level()));
         }
@@ -213,10 +219,11 @@ impl<B: Backend> Session<'_, B> {
 
     /// If it writes no reply, the old one stays, unless that is a notice.
     fn say_again(&mut self, saying: &Saying, answer: &mut Answer, cursors: &mut BTreeMap<PortalId, Cursor>) {
-        match (saying, answer.failure()) {
+        match (saying, answer.effects().failure.as_deref().cloned()) {
             (Saying::Answer(reply, columns, analyzed), None) => {
                 answer.columns.clone_from(columns);
-                answer.notices = Default::default();
+                // The session has had the rest of them, which the outline keeps the same.
+                answer.effects = None;
                 self.block.analyzing_since =
                     analyzed.map(|took| host::Instant(self.front.host.now().0 - took));
                 self.answer(reply.clone(), answer.clone());
@@ -225,16 +232,16 @@ impl<B: Backend> Session<'_, B> {
                 }
             }
             (Saying::Notices(least), None) => {
-                let raised = answer.notices.iter().filter(|it| Aside::in_notice(it).is_none());
-                self.tell_from(*least, &Vec::from_iter(raised.cloned()));
+                self.tell_from(*least, &answer.effects().notices);
             }
             (Saying::Declaration(first), None) => {
                 answer.columns.clone_from(&first.at_hand.columns);
                 cursors.insert(first.id, Cursor::new(first.id, first.declaration.clone(), answer.clone()));
             }
             (Saying::LeftOpen(first), None) => {
-                let mut all = answer.sequel.iter().flat_map(|sequel| &sequel.cursors);
-                if let Some(left) = all.find(|it| it.name == first.declaration.name) {
+                if let Some(left) =
+                    answer.effects().cursors.iter().find(|it| it.name == first.declaration.name)
+                {
                     let mut rows = left.rows.clone();
                     rows.columns.clone_from(&first.at_hand.columns);
                     let mut cursor = Cursor::new(first.id, first.declaration.clone(), rows);

@@ -269,7 +269,7 @@ impl<B: Backend> Session<'_, B> {
         let sets_sequence = sets_sequence(&statements);
         self.block.interactive.get_or_insert_with(|| self.backend.begin());
         if let Err(error) = self.check_not_launched() {
-            return Outcome { answers: Vec::new(), error: Some(error) };
+            return Outcome::failed(error);
         }
         self.note_steps(&statements);
         self.allow_revisions(&statements);
@@ -363,7 +363,7 @@ impl<B: Backend> Session<'_, B> {
         if outcome.error.as_ref().and_then(Question::in_error).is_some()
             && outcome.answers.len() < self.pending.len()
         {
-            outcome.answers.clear();
+            (outcome.answers, outcome.effects) = Default::default();
         }
     }
 
@@ -409,11 +409,13 @@ impl<B: Backend> Session<'_, B> {
         }
         self.renew_cancel();
         self.expect_no_end();
-        let Outcome { answers, error } = self.run_batch(batch, false).await;
+        let Outcome { answers, error, effects } = self.run_batch(batch, false).await;
         // The transaction arrived whole, so it must not hear of a conflict that only this second run met.
         let is_own = |error: &SqlError| ![SqlState::CANCELED, SqlState::RETRY].contains(&error.state);
-        let error = error.filter(is_own).unwrap_or(cancellation);
-        Outcome { answers, error: Some(error) }
+        match error.filter(is_own) {
+            Some(error) => Outcome { answers, error: Some(error), effects },
+            None => Outcome { answers, ..Outcome::failed(cancellation) },
+        }
     }
 
     fn failed_under_savepoint(&self, outcome: &Outcome) -> bool {
@@ -471,7 +473,7 @@ impl<B: Backend> Session<'_, B> {
                 let commit = watermark.commit(transaction, &mut self.backend, &self.front.host, &self.cancel);
                 self.watch.limit(time.limit(), &self.cancel, pin!(commit.boxed())).await
             }
-            (Err(error), _) => Outcome { answers: Vec::new(), error: Some(error) },
+            (Err(error), _) => Outcome::failed(error),
         };
         self.withhold_before_question(&mut outcome);
         if outcome.answers.is_empty() && outcome.error.as_ref().is_some_and(may_have_committed) {
@@ -718,7 +720,7 @@ async fn run_between_savepoints(
         let stretch = [first].into_iter().chain(statements.by_ref().take(more)).collect();
         let outcome = transaction.run(stretch, early_counts && statements.len() == 0, cancel).await;
         all.answers.extend(outcome.answers);
-        all.error = outcome.error;
+        (all.error, all.effects) = (outcome.error, outcome.effects);
     }
     all
 }

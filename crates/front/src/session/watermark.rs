@@ -79,7 +79,7 @@ impl Watermark {
                     ..backend.whole(vec![write], Ending::Commit, cancel).await
                 };
             } else if !is_passing || is_conflict(error) || cancel.initialized() || host.now() > gives_up_at {
-                return Outcome { answers: Vec::new(), error: doubt.or(failure) };
+                return Outcome { error: doubt.or(failure), ..Outcome::default() };
             }
             host.sleep(host::TICK).await;
             // A watermark does no harm however late it comes, so it outlasts this node's replacement too.

@@ -214,10 +214,7 @@ impl Overlay {
             outcome.error = self.store().err();
         }
         match fault {
-            Some(Fault::LoseReply) => Outcome {
-                answers: Vec::new(),
-                error: Some(SqlError::new(SqlState::OUTCOME_UNKNOWN, "injected")),
-            },
+            Some(Fault::LoseReply) => Outcome::failed(SqlError::new(SqlState::OUTCOME_UNKNOWN, "injected")),
             _ => outcome,
         }
     }
@@ -244,14 +241,10 @@ impl Backend for Databases {
         Some((async move { this.whole(statements, Ending::Commit, &own).await }.boxed(), cancel))
     }
 
-    fn poll_flight(
-        &mut self,
-        (call, _): &mut Self::Flight,
-        context: &mut Context,
-    ) -> Poll<Option<Vec<Answer>>> {
+    fn poll_flight(&mut self, (call, _): &mut Self::Flight, context: &mut Context) -> Poll<Option<Outcome>> {
         call.poll_unpin(context).map(|outcome| {
             if outcome.error.is_none() {
-                return Some(outcome.answers);
+                return Some(outcome);
             }
             *call = std::future::ready(outcome).boxed();
             None

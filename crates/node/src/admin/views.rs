@@ -103,7 +103,7 @@ impl Views {
                 Ok(Run { answers, result, .. }) => Some(Ok(Reply::Results(observed(Results {
                     answers,
                     error: result.err(),
-                    revised: None,
+                    ..Results::default()
                 })))),
                 Err(Stop::Canceled) => None,
                 Err(stop) => Some(Err(stopped(stop))),

@@ -304,7 +304,7 @@ impl Client {
                     };
                     // The answers are newer than the error, which must be true of their moment too.
                     if results.answers.is_empty() || Box::pin(self.has_no_lease(&shard)).await? {
-                        return Ok(Results { error: Some(error), ..results });
+                        return Ok(Results { error: Some(error), unanswered: None, ..results });
                     } else if plan.sets_sequence() {
                         return Err(Cause::Conflict.into());
                     }
@@ -460,7 +460,7 @@ impl Backend for Client {
             .await
     }
 
-    fn poll_flight(&mut self, flight: &mut Flight, context: &mut Context) -> Poll<Option<Vec<sql::Answer>>> {
+    fn poll_flight(&mut self, flight: &mut Flight, context: &mut Context) -> Poll<Option<Outcome>> {
         flight.poll(context)
     }
 
@@ -673,8 +673,5 @@ pub fn new_part(shard: ShardId) -> Part {
 }
 
 pub fn outcome(result: Result<Results, Refusal>) -> Outcome {
-    match result {
-        Ok(Results { answers, error, .. }) => Outcome { answers, error },
-        Err(refusal) => Outcome { answers: Vec::new(), error: Some(refusal.into_error()) },
-    }
+    result.map_or_else(|refusal| Outcome::failed(refusal.into_error()), Outcome::from)
 }

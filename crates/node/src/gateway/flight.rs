@@ -7,11 +7,10 @@ use std::{
     time::Duration,
 };
 
-use front::Cancel;
+use front::{Cancel, Outcome};
 use futures::FutureExt;
 use host::{Counted, Instant, Stage};
 use protocol::ShardId;
-use sql::Answer;
 
 use crate::{
     incarnation::Incarnation,
@@ -69,13 +68,13 @@ impl Flight {
         Some(Self { shard: part.shard.clone(), incarnation, asked, kind, asked_at, counted })
     }
 
-    pub(super) fn poll(&mut self, context: &mut Context) -> Poll<Option<Vec<Answer>>> {
+    pub(super) fn poll(&mut self, context: &mut Context) -> Poll<Option<Outcome>> {
         let Ok(asked) = &mut self.asked else { return Poll::Ready(None) };
-        let Some((answers, heat)) = ready!(asked.poll_answers(context)) else { return Poll::Ready(None) };
+        let Some((outcome, heat)) = ready!(asked.poll_answers(context)) else { return Poll::Ready(None) };
         let Incarnation { router, shared, host, .. } = &*self.incarnation;
         heat.inspect(|&heat| router.set_heat(&self.shard, heat));
         shared.metrics.time(self.kind, &Ok(Results::default()), host.now() - self.asked_at);
-        Poll::Ready(Some(answers))
+        Poll::Ready(Some(outcome))
     }
 
     /// Waits for the end of this try at `task`. It is `None` if no owner has had it.

@@ -279,9 +279,7 @@ impl Interactive {
 
     /// For the results of a replay on which the transaction now stands.
     fn revise(&mut self, results: &mut Results) {
-        let unanswered = Vec::from_iter(results.unanswered().cloned());
         let mut revised = host::Map::from_iter(results.take_revised());
-        unanswered.into_iter().for_each(|effects| results.add_unanswered(effects));
         let is_any = !revised.is_empty();
         for step in self.touched.iter_mut().filter(|_| is_any).flat_map(|touched| &mut touched.steps.all) {
             if let Some(answer) = revised.remove(&step.statement.seed) {
@@ -552,10 +550,8 @@ impl Interactive {
                 // One of them has called a function that writes.
                 let committed = Box::pin(self.commit_in_present(Vec::new(), cancel)).await;
                 return match committed.error {
-                    Some(_) => Outcome { answers: Vec::new(), ..committed },
-                    None => {
-                        Outcome { answers: ran.answers.into_iter().chain(committed.answers).collect(), ..ran }
-                    }
+                    Some(error) => Outcome::failed(error),
+                    None => Outcome { answers: ran.answers, ..committed },
                 };
             }
             None => {}
@@ -568,15 +564,11 @@ impl Interactive {
         }
         let mut draft =
             self.draft((0..self.touched.len()).filter(|&index| !self.touched[index].steps.all.is_empty()));
-        let count = statements.len();
         draft.add(statements);
         draft.parts.iter_mut().for_each(|part| part.interactive = Some(self.token));
         let mut results = self.client.finish(draft.plan(Goal::Commit), self.spent, cancel).await;
         if let Ok(results) = &mut results {
             self.revise(results);
-            let of_commit =
-                Vec::from_iter(results.unanswered().filter(|_| results.answers.len() == count).cloned());
-            results.answers.extend(of_commit);
         }
         outcome(results)
     }
@@ -633,9 +625,9 @@ impl Transaction for Interactive {
             self.guard = None;
             self.spent += self.client.node.shared.host.now() - began;
             match results {
-                Ok(Results { answers, error, .. }) => {
+                Ok(Results { answers, error, unanswered, revised: _ }) => {
                     all.answers.extend(answers);
-                    all.error = error;
+                    (all.error, all.unanswered) = (error, unanswered);
                 }
                 Err(Refusal::Failed(error)) if error.state != SqlState::CANCELED => all.error = Some(*error),
                 Err(refusal) => return outcome(Err(refusal)),
@@ -745,7 +737,7 @@ impl Transaction for Interactive {
             return later;
         }
         earlier.answers.extend(later.answers);
-        revised(Outcome { error: later.error, ..earlier })
+        revised(Outcome { answers: earlier.answers, ..later })
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 use front::Cancel;
 use futures::{FutureExt, future::BoxFuture};
 use host::Host;
-use sql::{Answer, Reservation};
+use sql::Reservation;
 use tokio::sync::oneshot;
 
 use super::{
@@ -178,13 +178,13 @@ impl Asked {
     }
 
     /// The answers of a transaction that has committed. Any other response is kept for [`Asked::response`].
-    pub fn poll_answers(&mut self, context: &mut Context) -> Poll<Option<(Vec<Answer>, Option<Heat>)>> {
+    pub fn poll_answers(&mut self, context: &mut Context) -> Poll<Option<(front::Outcome, Option<Heat>)>> {
         let mut returned = ready!(self.returned.poll_unpin(context));
         self.callee = None;
         if let Ok(Returned::Whole(Response { result, heat })) = returned {
             returned = match result.and_then(Reply::unpack) {
                 Ok(Reply::Results(results)) if results.is_success() => {
-                    return Poll::Ready(Some((results.into_inner().answers, heat)));
+                    return Poll::Ready(Some((results.into_inner().into(), heat)));
                 }
                 result => Ok(Returned::Whole(Response { result, heat })),
             };

@@ -249,40 +249,52 @@ impl Packed {
     }
 }
 
-/// The results of a part's statements, up to the first error.
-#[derive(Debug, Default, Serialize, Deserialize)]
+/// The results of a part's statements, up to the first error. [`format13`](super::format13) has their form between nodes.
+#[derive(Debug, Default)]
 pub struct Results {
     pub answers: Vec<Answer>,
     pub error: Option<SqlError>,
     pub revised: Option<Box<Revised>>,
+    /// The effects of the statement that failed, or else of COMMIT. A step that failed also says what SKIP LOCKED gave it.
+    pub unanswered: Option<Box<Answer>>,
 }
 
 /// The new answers of earlier steps, and the seeds of their statements.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Revised {
     pub queries: Vec<u64>,
     pub answers: Vec<Answer>,
 }
 
 impl Revised {
-    /// In place of a seed, for [what has no answer](sql::Run::unanswered) of its own. The last release passes it over.
-    pub const UNANSWERED: u64 = u64::MAX;
-
     pub fn add(&mut self, query: u64, answer: Answer) {
         self.queries.push(query);
         self.answers.push(answer);
     }
 }
 
+impl From<Results> for front::Outcome {
+    fn from(Results { answers, error, unanswered, revised: _ }: Results) -> Self {
+        Self { answers, error, effects: unanswered.and_then(|it| it.effects) }
+    }
+}
+
 impl Results {
-    pub fn add_unanswered(&mut self, effects: Answer) {
-        self.revised.get_or_insert_default().add(Revised::UNANSWERED, effects);
+    pub fn add_unanswered(&mut self, later: Answer) {
+        match &mut self.unanswered {
+            Some(earlier) => {
+                earlier.locks = [&earlier.locks[..], &later.locks].concat().into();
+                earlier.add_effects(later.effects);
+            }
+            None => self.unanswered = Some(later.into()),
+        }
     }
 
-    /// One for each shard that had any.
-    pub fn unanswered(&self) -> impl Iterator<Item = &Answer> {
-        let all = self.revised.iter().flat_map(|revised| revised.queries.iter().zip(&revised.answers));
-        all.filter(|(query, _)| **query == Revised::UNANSWERED).map(|(_, effects)| effects)
+    /// For what has no answer.
+    pub fn add_effects(&mut self, effects: Box<sql::Effects>) {
+        let unanswered =
+            self.unanswered.get_or_insert_with(|| Answer::counted(sql::Command::Select, 0).into());
+        unanswered.add_effects(Some(effects));
     }
 
     pub fn take_revised(&mut self) -> impl Iterator<Item = (u64, Answer)> + use<> {

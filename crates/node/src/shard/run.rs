@@ -117,13 +117,13 @@ impl Ran {
             .is_some_and(|it| it.statement.is_none() && it.wanted.is_lock() && !it.has_handlers)
     }
 
-    /// Readies for the client what deferred triggers have raised and drawn. An interactive transaction may have no answer left to give.
-    fn report_commit(&mut self, part: &Part) {
-        match (self.unanswered.take().filter(|it| it.has_news()), self.results.answers.last_mut()) {
-            (Some(effects), Some(last)) if part.interactive.is_none() => last.add_news_of(*effects),
-            (Some(effects), _) => self.results.add_unanswered(*effects),
-            (None, _) => {}
+    /// Readies for the session the effects of a failed statement or of COMMIT. Only a step has more use for their locks.
+    fn report_effects(&mut self, part: &Part, goal: Goal) {
+        if let Some(effects) = self.unanswered.as_mut().and_then(|it| it.effects.take()) {
+            self.results.add_effects(effects);
+            crate::rpc::format13::fold_commit(&mut self.results, part);
         }
+        self.unanswered.take_if(|it| goal == Goal::Commit || it.locks.is_empty() && self.short.is_none());
     }
 
     /// As if the statement at this index had failed.
@@ -131,7 +131,7 @@ impl Ran {
         self.results.answers.truncate(index);
         self.drawn.retain(|drawn| drawn.statement < index);
         (self.results.error, self.image, self.unanswered) = (Some(error), None, None);
-        self.short = None;
+        (self.short, self.results.unanswered) = (None, None);
     }
 
     /// Fails a part that wrote too much. It is an error like any other, which follows the part's answers.
@@ -436,12 +436,12 @@ impl Runner {
                         (None, Some(error)) => return Err(error.into()),
                     }
                 }
-                if goal == Goal::Commit {
-                    ran.report_commit(part);
-                }
+                ran.report_effects(part, goal);
                 // The answers' memory is counted now, while a refusal can still say that nothing was committed.
-                let Results { answers, revised, .. } = &mut ran.results;
-                for answers in revised.iter_mut().map(|revised| &mut revised.answers).chain([answers]) {
+                let Results { answers, revised, unanswered, error: _ } = &mut ran.results;
+                let unanswered = unanswered.as_deref_mut().map(std::slice::from_mut);
+                let revised = revised.as_mut().map(|revised| &mut revised.answers[..]);
+                for answers in revised.into_iter().chain(unanswered).chain([&mut answers[..]]) {
                     count_answers(answers, &self.shared.front.transit, part.tenant())?;
                 }
                 return Ok(ran);
@@ -748,7 +748,7 @@ fn perform_once(
     drawn.iter_mut().for_each(|drawn| drawn.statement = drawn.statement.saturating_sub(earlier.len()));
     let (image, error) = result.map_or_else(|error| (None, Some(error)), |image| (Some(image), None));
     Ok(Ran {
-        results: Results { answers, error, revised },
+        results: Results { answers, error, revised, unanswered: None },
         image,
         drawn,
         unanswered,

@@ -313,14 +313,19 @@ pub fn merge(plan: &Plan, mut parts: Vec<Results>) -> Results {
     for (query, answer) in parts.iter_mut().flat_map(Results::take_revised) {
         revised.get_or_insert_default().add(query, answer);
     }
-    let mut parts: Vec<_> =
-        parts.into_iter().map(|results| (results.answers.into_iter(), results.error)).collect();
-    let mut answers = Vec::with_capacity(plan.order.len());
+    let mut parts =
+        Vec::from_iter(parts.into_iter().map(|it| (it.answers.into_iter(), it.error, it.unanswered)));
+    let mut merged = Results { answers: Vec::with_capacity(plan.order.len()), revised, ..Results::default() };
     for &part in &plan.order {
-        match parts[part].0.next() {
-            Some(answer) => answers.push(answer),
-            None => return Results { answers, error: parts[part].1.take(), revised },
+        let (answers, error, unanswered) = &mut parts[part];
+        match answers.next() {
+            Some(answer) => merged.answers.push(answer),
+            None => return Results { error: error.take(), unanswered: unanswered.take(), ..merged },
         }
     }
-    Results { answers, error: parts.into_iter().find_map(|(_, error)| error), revised }
+    for (_, error, of_commit) in parts {
+        merged.error = merged.error.or(error);
+        of_commit.into_iter().for_each(|it| merged.add_unanswered(*it));
+    }
+    merged
 }

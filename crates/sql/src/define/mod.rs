@@ -119,8 +119,9 @@ pub fn carry_out(
     }
     let level =
         |report: &SqlError| if report.state.0.starts_with(b"01") { Level::Warning } else { Level::Notice };
-    answer.notices =
-        definer.notice.take().map(|report| Notice { level: level(&report), report }).into_iter().collect();
+    if let Some(report) = definer.notice.take() {
+        answer.effects_mut().notices.push(Notice { level: level(&report), report });
+    }
     connection.context().locks.note_definition(&before.catalog, &definer.catalog);
     estimates::revise(connection, &before.catalog, &definer.catalog)?;
     let encoded = definer.catalog.encode();

@@ -151,7 +151,7 @@ impl Definer<'_> {
         if running.is_in_clients_block() {
             if context.sender.attention >= Attention::Awaited {
                 let errand = Errand { text: revoke.as_str().into(), arguments: Default::default() };
-                context.running().sequel.errands.push(errand);
+                context.running().effects.errands.push(errand);
                 return Ok(());
             }
             context.client()?;

@@ -45,16 +45,18 @@ impl CurrentValues {
 
     pub fn learn(&mut self, answer: &Answer) {
         if matches!(answer.command, Command::Create(_) | Command::Alter(_) | Command::Drop(_)) {
+            self.forget();
+        } else if let Some(later) = &answer.effects().drew {
+            self.add(later);
+        }
+    }
+
+    pub fn add(&mut self, later: &Self) {
+        if later.is_partial {
             return self.forget();
         }
-        match &answer.drew {
-            None => {}
-            Some(later) if later.is_partial => self.forget(),
-            Some(later) => {
-                self.values.extend(&later.values);
-                self.last = later.last.or(self.last);
-            }
-        }
+        self.values.extend(&later.values);
+        self.last = later.last.or(self.last);
     }
 }
 
@@ -150,6 +152,10 @@ pub fn currval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
         context.ask(crate::asking::Wants::SESSION)?;
         return refusal("with a database's name, or on a connection to postgres");
     };
+    // A rollback may have taken the latest sequence away.
+    if named.is_none() && drew.last.is_some_and(|id| context.catalog.sequence(id).is_err()) {
+        fail!(WRONG_OBJECT_STATE, "lastval is not yet defined in this session");
+    }
     id.or(drew.last).into_iter().try_for_each(may_read)?;
     context.counters.asked.extend((!is_in_code).then_some(id));
     check_apart(&context.counters)?;
@@ -167,6 +173,6 @@ pub fn currval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
         (None, None) if !drew.is_partial => {
             fail!(WRONG_OBJECT_STATE, "lastval is not yet defined in this session")
         }
-        _ => refusal("with no nextval since the last error or definition"),
+        _ => refusal("with no nextval since the last definition or stopped statement"),
     }
 }

@@ -178,7 +178,7 @@ pub struct Counters {
     grants: Option<Grants>,
     lack: Lack,
     /// For the statement's answer.
-    pub drew: Option<Box<CurrentValues>>,
+    pub drew: Option<CurrentValues>,
     pub read: Option<Box<readings::Positions>>,
     /// Whether the statement has read any sequence as a table.
     pub has_been_read: bool,

@@ -23,13 +23,13 @@ use super::{
     settings::MOST_SETTINGS,
 };
 use crate::{
-    Answer, Command, Reached, Statement, parse,
+    Answer, Command, Effects, Reached, Statement, parse,
     plan::Plan,
     rights::Authority,
     run::Row,
     schema::Schema,
     sqlite::{Connection, context::Context},
-    steering::{Aside, Sequel, Setting, Steering},
+    steering::{Setting, Steering},
     variables::{Datum, Variables},
 };
 
@@ -39,11 +39,13 @@ scoped_tls_hkt::scoped_thread_local! {
 }
 
 /// Does a client's statement's `work` so that it may call stored code. Also returns the schema, if that defined anything.
+/// The effects of a failure go to `of_failure`.
 pub fn within(
     connection: &Connection,
     schema: Arc<Schema>,
     plan: &Plan,
     statement: &Statement,
+    of_failure: &mut Option<Box<Effects>>,
     work: impl FnOnce() -> Result<Answer>,
 ) -> (Result<Answer>, Option<Arc<Schema>>) {
     let mut running = Running::new(statement.as_caller(), schema);
@@ -61,40 +63,47 @@ pub fn within(
     };
     let missed = connection.context().owed.missed_by(statement);
     let resumed = connection.context().resume_settings(missed);
-    let mut done = resumed.and_then(|()| CONNECTION.set(connection, work)).and_then(|answer| {
+    let done = resumed.and_then(|()| CONNECTION.set(connection, work)).and_then(|answer| {
         let cursors = std::mem::take(&mut connection.context().running().cursors);
         let cursors = cursors.leave_to_session(connection)?;
         let mut context = connection.context();
         let settings = std::mem::take(&mut context.running().settings);
         context.owed.note_settings(&settings);
-        let sequel = Sequel { cursors, settings, ..std::mem::take(&mut context.running().sequel) };
-        Ok(Answer { sequel: (sequel != Sequel::default()).then(|| sequel.into()), ..answer })
+        Ok((answer, Effects { cursors, settings, ..std::mem::take(&mut context.running().effects) }))
     });
     let mut context = connection.context();
     context.env.zone = zone;
-    let Running { schema, has_defined, mut notices, mut overlap, new_names, .. } =
+    let Running { schema, has_defined, notices, mut overlap, mut new_names, .. } =
         *context.running.take().expect("it was put there above");
-    if statement.naming.reached == Reached::ByConnection {
-        let kept = || done.iter().flat_map(|it| &it.sequel).flat_map(|it| &it.settings);
-        let undone = new_names.into_iter().filter(|name| kept().all(|it| it.name != *name));
-        notices.extend(undone.take(MOST_SETTINGS).map(|name| Aside::Undone(&name).to_notice()));
-    }
+    let kept = done.as_ref().map_or(&[][..], |(_, effects)| &effects.settings);
+    new_names.retain(|name| {
+        statement.naming.reached == Reached::ByConnection && kept.iter().all(|it| it.name != *name)
+    });
+    new_names.truncate(MOST_SETTINGS);
     // It does not depend on the rows, so that a replay says the same.
-    if schema.has_deferrable_triggers
+    let may_have_deferred = schema.has_deferrable_triggers
         && matches!(statement.steering, Steering::InBlock)
-        && statement.may_come_to_write()
-    {
-        notices.push(Aside::MayDefer.to_notice());
-    }
-    if let Err(error) = &mut done {
-        overlap.innermost().doubt(context.error.as_mut().unwrap_or(error));
-    }
-    match done.as_mut().map_err(|error| context.error.as_mut().unwrap_or(error)) {
-        _ if notices.is_empty() => {}
-        Ok(answer) => answer.notices = [notices, std::mem::take(&mut answer.notices).into()].concat().into(),
-        Err(error) => error.details.get_or_insert_default().notices = notices,
-    }
-    (done.map(|answer| Answer { has_defined, ..answer }), has_defined.then_some(schema))
+        && statement.may_come_to_write();
+    let done = match done {
+        Ok((mut answer, effects)) => {
+            let of_code =
+                Effects { notices, undone_settings: new_names, has_defined, may_have_deferred, ..effects };
+            let own = std::mem::replace(&mut answer.effects, of_code.boxed());
+            answer.add_effects(own);
+            Ok(answer)
+        }
+        Err(mut error) => {
+            let cause = context.error.as_mut().unwrap_or(&mut error);
+            overlap.innermost().doubt(cause);
+            if !notices.is_empty() {
+                cause.details.get_or_insert_default().notices = notices;
+            }
+            *of_failure =
+                Effects { undone_settings: new_names, may_have_deferred, ..Effects::default() }.boxed();
+            Err(error)
+        }
+    };
+    (done, has_defined.then_some(schema))
 }
 
 /// Hands a callback the connection that is running it.

@@ -80,7 +80,7 @@ impl Subtransaction {
             notifications,
             rows,
             settings,
-            errands: running.sequel.errands.len(),
+            errands: running.effects.errands.len(),
             locks,
             mark: None,
         }
@@ -126,7 +126,7 @@ impl<'a> Frame<'a> {
         let Some(handler) = handler else { return Err(error) };
         connection.context().running().is_raising = false;
         connection.context().running().cursors.close_after(subtransaction.cursors);
-        connection.context().running().sequel.errands.truncate(subtransaction.errands);
+        connection.context().running().effects.errands.truncate(subtransaction.errands);
         subtransaction.undo(connection)?;
         self.data[block.caught[0]] = Datum::of(Type::Text, error.state.as_str());
         self.data[block.caught[1]] = Datum::of(Type::Text, &*error.message);

@@ -206,7 +206,12 @@ fn redefine(runner: Runner, schema: &Schema, plan: &Plan) -> Result<Answer> {
     })?;
     let context = &mut *connection.context();
     context.adopt(schema);
-    std::mem::take(&mut answer.notices).into_iter().try_for_each(|notice| context.running().tell(notice))?;
+    answer
+        .effects
+        .take()
+        .into_iter()
+        .flat_map(|it| it.notices)
+        .try_for_each(|notice| context.running().tell(notice))?;
     Ok(answer)
 }
 

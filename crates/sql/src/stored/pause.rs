@@ -143,11 +143,11 @@ impl<'a> Frame<'a> {
         transaction.end(connection.context().running());
         let flow = match flow {
             // In PostgreSQL they would have run by now, and an error among them would have come first.
-            Err(error) if is_across && !connection.context().running().sequel.errands.is_empty() => {
+            Err(error) if is_across && !connection.context().running().effects.errands.is_empty() => {
                 let cause = connection.context().error.take();
                 let error = self.placed(cause.unwrap_or(error));
-                let error = postcard::to_stdvec(&error).expect("errors serialize");
-                connection.context().running().sequel.pause = Some((Awaited::Failure, error.into()));
+                connection.context().running().effects.failure = Some(error.into());
+                connection.context().running().effects.pause = Some((Awaited::Failure, Default::default()));
                 return Ok(Vec::new());
             }
             flow => flow?,
@@ -184,7 +184,7 @@ impl<'a> Frame<'a> {
             return Err(SqlError::new(SqlState::LIMIT_EXCEEDED, message)
                 .with_hint("Loop over a batch of rows at a time."));
         };
-        connection.context().running().sequel.pause = Some((awaited, frame.into()));
+        connection.context().running().effects.pause = Some((awaited, frame.into()));
         Ok(Vec::new())
     }
 
@@ -244,7 +244,7 @@ impl<'a> Frame<'a> {
             let text = (!value.is_null()).then(|| ty.to_text(&value, &self.connection.context().env));
             arguments.push_parameter(ty.oid(), Format::Text, text.as_ref().map(String::as_bytes));
         }
-        self.connection.context().running().sequel.errands.push(Errand { text, arguments });
+        self.connection.context().running().effects.errands.push(Errand { text, arguments });
         let goes_on = matches!(action, Action::Run(_, None)) && !self.compiled.program.reads_row_count;
         Ok(Some(if goes_on { Flow::On } else { Flow::Pause(Awaited::Answer) }))
     }

@@ -6,10 +6,10 @@ use values::{Notice, Result, SqlError, SqlState};
 
 use super::{cursor::Cursors, overlap::Overlap};
 use crate::{
-    Statement,
+    Effects, Statement,
     schema::Schema,
     sqlite::savepoint::Mark,
-    steering::{Sequel, Setting, Steering},
+    steering::{Setting, Steering},
 };
 
 /// An error carries them too, and outlives the account that paid for them.
@@ -28,7 +28,8 @@ pub struct Running {
     pub is_atomic: bool,
     /// The first code to be entered takes it.
     pub steering: Steering,
-    pub sequel: Sequel,
+    /// Its errands and its pause. The rest is added when the statement ends.
+    pub effects: Effects,
     pub cursors: Cursors,
     /// How many calls and DO blocks are under way.
     pub calls: usize,
@@ -87,7 +88,7 @@ impl Running {
             is_in_block: false,
             is_atomic: true,
             steering: Steering::None,
-            sequel: Sequel::default(),
+            effects: Effects::default(),
             cursors: Cursors::default(),
             notices,
             notice_bytes,

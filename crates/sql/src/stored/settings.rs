@@ -1,6 +1,6 @@
 //! SET, `set_config` and statements about roles, in stored code. They are the session's to carry out.
 //!
-//! A change holds here for the rest of the statement, and its answer [leaves it to the session](crate::steering::Sequel).
+//! A change holds here for the rest of the statement, and its answer [leaves it to the session](crate::Effects).
 //! By then the transaction may have committed, so we take only what the session is sure to.
 
 use catalog::namespace::Path;
@@ -270,7 +270,7 @@ impl Frame<'_> {
                 context.need_attention(Attention::Awaited)?;
                 context
                     .running()
-                    .sequel
+                    .effects
                     .errands
                     .push(Errand { text: text.into(), arguments: Arguments::default() });
             }

@@ -99,8 +99,9 @@ impl Steps {
                 || error.details.as_ref().is_some_and(|details| details.context.is_some())
         };
         let failure = results.error.as_ref().filter(is_of_data).map(|error| {
-            let mut failure = Answer::of_failure(error);
-            failure.locks = results.unanswered().flat_map(|it| it.locks.iter().copied()).collect();
+            let unanswered = results.unanswered.as_deref();
+            let mut failure = Answer::failed(error.clone(), unanswered.and_then(|it| it.effects.clone()));
+            failure.locks = unanswered.map(|it| it.locks.clone()).unwrap_or_default();
             failure
         });
         let answers = results

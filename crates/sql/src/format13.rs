@@ -1,0 +1,190 @@
+//! Answers as format 13 spells them, for as long as a node of that release may be a peer.
+//!
+//! That format has no room for some [`Effects`], so they pass for notices or for rows. Only this file and its namesake in `node`
+//! know that. A node reads either form at any time, since the active format does not rise everywhere at once: an `Option` has
+//! the bytes of an enum with two variants, and the new form is a third.
+//!
+//! A [digest](Answer::digest) is of this spelling in both formats, so that a transaction can span an upgrade.
+
+use std::{borrow::Cow, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use values::{Level, Notice, Phase, SqlError, SqlState};
+
+use crate::{
+    Answer, Column, Command, CurrentValues, Effects,
+    locks::Wanted,
+    sequence::readings::Positions,
+    steering::{Awaited, Errand, LeftOpen, Setting},
+    window::Window,
+};
+
+const UNDONE: &str = "stored code has undone the setting ";
+const MAY_DEFER: &str = "triggers may be deferred";
+
+pub fn is_active() -> bool {
+    pages::active_format() < 14
+}
+
+/// The notices that stand for effects. RAISE cannot spell their phase.
+fn asides(effects: &Effects) -> impl Iterator<Item = Notice> {
+    let undone = effects.undone_settings.iter().map(|name| [UNDONE, name].concat());
+    undone.chain(effects.may_have_deferred.then(|| MAY_DEFER.into())).map(|message| Notice {
+        level: Level::Debug,
+        report: SqlError::new(SqlState::NOTICE, message).in_phase(Phase::Parse),
+    })
+}
+
+fn take_asides(notices: &mut Vec<Notice>, effects: &mut Effects) {
+    for aside in notices.extract_if(.., |it| (it.level, it.report.phase()) == (Level::Debug, Phase::Parse)) {
+        match aside.report.message.strip_prefix(UNDONE) {
+            Some(name) => effects.undone_settings.push(name.into()),
+            None => effects.may_have_deferred = true,
+        }
+    }
+}
+
+/// With what its run has done among its notices.
+pub fn spelt_error(error: &SqlError, effects: &Effects) -> SqlError {
+    let mut error = error.clone();
+    asides(effects).for_each(|aside| error.details.get_or_insert_default().notices.push(aside));
+    error
+}
+
+/// The reverse.
+pub fn take_effects(error: &mut SqlError) -> Effects {
+    let mut effects = Effects::default();
+    error.details.iter_mut().for_each(|details| take_asides(&mut details.notices, &mut effects));
+    effects
+}
+
+/// With only the effects that have a field in format 13.
+pub(crate) fn spelt(answer: &Answer) -> Cow<'_, Answer> {
+    let effects = answer.effects();
+    if let Some(error) = &effects.failure {
+        let rows = postcard::to_stdvec(&spelt_error(error, effects)).expect("errors serialize").into();
+        return Cow::Owned(Answer { rows, effects: None, ..answer.clone() });
+    } else if effects.undone_settings.is_empty() && !effects.may_have_deferred {
+        return Cow::Borrowed(answer);
+    }
+    // They follow the notices of stored code, and precede a definition's own.
+    use Command::*;
+    let defines = matches!(
+        answer.command,
+        Create(_) | Alter(_) | Drop(_) | Grant | Revoke | AlterDefaultPrivileges | ReassignOwned | DropOwned
+    );
+    let (at, mut spelt) = (if defines { 0 } else { effects.notices.len() }, answer.clone());
+    let own = spelt.effects_mut();
+    own.notices.splice(at..at, asides(effects));
+    (own.undone_settings, own.may_have_deferred) = Default::default();
+    Cow::Owned(spelt)
+}
+
+#[derive(Serialize, Deserialize)]
+struct Layout<'a> {
+    command: Command,
+    count: u64,
+    columns: Cow<'a, Option<Arc<[Column]>>>,
+    parameters: Cow<'a, [u32]>,
+    reads_afresh: bool,
+    has_defined: bool,
+    more: More<'a>,
+    window: Cow<'a, Option<Box<Window>>>,
+    listed_rows: Cow<'a, [u64]>,
+    locks: Cow<'a, [Wanted]>,
+    notices: Cow<'a, [Notice]>,
+    fetched: Cow<'a, Option<Box<(u64, Duration)>>>,
+    drew: Cow<'a, Option<CurrentValues>>,
+    read: Cow<'a, Option<Box<Positions>>>,
+    rows: Cow<'a, Bytes>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum More<'a> {
+    None,
+    Work(Box<Work>),
+    /// From format 14. The other fields for effects are then empty.
+    Effects(Cow<'a, Box<Effects>>),
+}
+
+type Work = (Vec<Errand>, Option<(Awaited, Bytes)>, Vec<LeftOpen>, Vec<Setting>);
+
+impl Serialize for Answer {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let is_spelt = self.effects.is_some() && is_active();
+        let answer = &*if is_spelt { spelt(self) } else { Cow::Borrowed(self) };
+        let old = if is_spelt { answer.effects() } else { Effects::none() };
+        let more = match &answer.effects {
+            Some(effects) if !is_spelt => More::Effects(Cow::Borrowed(effects)),
+            Some(it) if it.leave_work() => More::Work(Box::new((
+                it.errands.clone(),
+                it.pause.clone(),
+                it.cursors.clone(),
+                it.settings.clone(),
+            ))),
+            _ => More::None,
+        };
+        let layout = Layout {
+            command: answer.command,
+            count: answer.count,
+            columns: Cow::Borrowed(&answer.columns),
+            parameters: Cow::Borrowed(&answer.parameters),
+            reads_afresh: answer.reads_afresh,
+            has_defined: old.has_defined,
+            more,
+            window: Cow::Borrowed(&answer.window),
+            listed_rows: Cow::Borrowed(&answer.listed_rows),
+            locks: Cow::Borrowed(&answer.locks),
+            notices: Cow::Borrowed(&old.notices),
+            fetched: Cow::Borrowed(&answer.fetched),
+            drew: Cow::Borrowed(&old.drew),
+            read: Cow::Borrowed(&answer.read),
+            rows: Cow::Borrowed(&answer.rows),
+        };
+        layout.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Answer {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let it = Layout::deserialize(deserializer)?;
+        let mut rows = it.rows.into_owned();
+        let effects = match it.more {
+            More::Effects(effects) => Some(effects.into_owned()),
+            _ if it.command == Command::Show && it.columns.is_none() && !rows.is_empty() => {
+                let mut error =
+                    postcard::from_bytes(&std::mem::take(&mut rows)).map_err(serde::de::Error::custom)?;
+                let effects = take_effects(&mut error);
+                Effects { failure: Some(error.into()), ..effects }.boxed()
+            }
+            More::None if it.notices.is_empty() && it.drew.is_none() && !it.has_defined => None,
+            more => {
+                let (errands, pause, cursors, settings) =
+                    if let More::Work(work) = more { *work } else { Work::default() };
+                let (mut notices, drew, has_defined) =
+                    (it.notices.into_owned(), it.drew.into_owned(), it.has_defined);
+                let mut effects =
+                    Effects { errands, pause, cursors, settings, drew, has_defined, ..Effects::default() };
+                take_asides(&mut notices, &mut effects);
+                Effects { notices, ..effects }.boxed()
+            }
+        };
+        Ok(Self {
+            command: it.command,
+            count: it.count,
+            columns: it.columns.into_owned(),
+            parameters: it.parameters.into(),
+            may_be_outdated: false,
+            reads_afresh: it.reads_afresh,
+            effects,
+            window: it.window.into_owned(),
+            listed_rows: it.listed_rows.into(),
+            locks: it.locks.into(),
+            guarded: None,
+            fetched: it.fetched.into_owned(),
+            read: it.read.into_owned(),
+            rows,
+        })
+    }
+}
