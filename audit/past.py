@@ -224,6 +224,8 @@ class Past:
             node.argv[node.argv.index("--bucket") + 1] = place
             node.wipe()
         verdicts.append(await asyncio.to_thread(self.cluster.tool, "verify"))
+        promoted = await asyncio.to_thread(self.cluster.tool, "promote")
+        assert not promoted.returncode, promoted.stderr
         await self.cluster.start_nodes()
         self.backup["books"] = await self.settled(MERCHANTS)
         await self.cluster.kill_nodes()

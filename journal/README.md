@@ -351,6 +351,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [Two stuck snapshots stopped every other snapshot on their node](bug-stuck-snapshots-stop-the-others.md) | fixed |
 | storage | [The disk cache trusted a checksum of 32 bits](bug-the-disk-cache-trusted-32-bits.md) | fixed |
 | storage | [One wrong bit in an object's format went unnoticed](bug-the-format-was-outside-the-checksum.md) | fixed |
+| history | [A backup landed in its source's bucket](bug-a-backup-landed-in-its-source.md) | fixed |
 | history | [A backup that had lost an object was served wrongly, or spoiled by the next](bug-a-backup-missed-its-own-losses.md) | fixed |
 | history | [A backup replaced its last good copy of a damaged database with an empty stand-in](bug-a-backup-took-a-stand-in-for-a-database.md) | fixed |
 | history | [A damaged database kept its neighbours' erased rows in a dead node's log](bug-a-damaged-neighbour-kept-erased-rows.md) | fixed |
@@ -396,6 +397,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [After every node had restarted, a moment from now() could hold a later write](bug-now-holds-a-write-after-a-restart.md) | fixed |
 | history | [`SELECT now()` named a moment that lacked acknowledged commits](bug-now-lacked-acknowledged-commits.md) | fixed |
 | history | [`SELECT now()` overlooked a node that had just joined](bug-now-overlooked-a-new-node.md) | fixed |
+| history | [One node that was started on a backup used it up](bug-one-node-used-up-a-backup.md) | fixed |
 | history | [Pages that were staged for a name that never committed stayed for ever](bug-pages-of-a-name-that-never-committed-stayed.md) | fixed |
 | history | [A sequence's past changed when its database changed owner](bug-past-of-a-sequence-changes.md) | fixed |
 | history | [A large transaction's rows had positions before the last one's end](bug-positions-of-two-transactions-overlapped.md) | fixed |
@@ -590,6 +592,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [A merchant learnt names that the platform's statement had brought](bug-a-merchant-learnt-the-platforms-names.md) | fixed |
 | security | [A merchant's trigger replaced the platform's cursor](bug-a-merchants-trigger-replaced-the-platforms-cursor.md) | fixed |
 | security | [A role that may read a database could not dump it](bug-a-reader-could-not-dump.md) | fixed |
+| security | [A reader of the bucket could write through a peer port](bug-a-reader-of-the-bucket-could-write.md) | fixed |
 | security | [A role that may only read took the turns of a merchant's writers](bug-a-reader-took-the-writers-turns.md) | fixed |
 | security | [A reader wrote after SET ROLE](bug-a-reader-wrote-after-set-role.md) | fixed |
 | security | [A revoke could take 30 s](bug-a-revoke-could-take-thirty-seconds.md) | fixed |

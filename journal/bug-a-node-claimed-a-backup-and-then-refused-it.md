@@ -8,4 +8,4 @@ Kind: bug. Area: operations. Status: fixed.
 
 **Fix.** It claims the target last, which makes a start one round trip longer. `backup` now replaces a damaged format, as it does a damaged key.
 
-**Test.** `a_node_that_refuses_a_damaged_target_leaves_it_for_the_next_backup_to_mend`.
+**Test.** `a_promotion_that_refuses_a_damaged_target_leaves_it_for_the_next_backup_to_mend`.

@@ -4,7 +4,7 @@
 A run is the owner of a new epoch of each database that has changed. It uploads the pages that the target lacks, and
 *stages* a manifest where no node looks. It commits by creating the next numbered *record*, which names those manifests.
 Then it *installs* them one by one, and deletes what each replaces. Whoever finds a record that is not installed
-finishes that first, and needs no source for it. Before a node serves the target, it creates a record that says so.
+finishes that first, and needs no source for it. Before a node serves the target, `promote` creates a record that says so.
 
 Every actor may stop for ever at any step, or go on much later. Checked in every state: once a node serves, each
 database's newest manifest holds the moment that the node was told of, and all its pages are there. Checked at the
@@ -18,7 +18,7 @@ import search
 # What the source holds at each moment: for each database, its version, which is the set of its page objects.
 MOMENTS = ({"a": "p", "b": "x"}, {"a": "q", "b": "y"}, {"a": "qr", "b": "y"})
 
-# The moment that each run copies, after a whole backup of the first. "node" starts a node.
+# The moment that each run copies, after a whole backup of the first. "node" promotes it and starts a node.
 CASES = {"one": (1, "node"), "two": (1, 2), "three": (1, 2, 2), "all": (1, 2, "node")}
 MISTAKES = {
     "install-at-once": ("one", "a run puts each manifest in its place as it goes"),

@@ -43,10 +43,15 @@ impl Bucket {
                 verdict = try_join(self.check_creates(&prefix), self.check_listings(&prefix)) => verdict.map(drop),
             }
         };
-        let mut checks = pin!(checks);
+        self.first_answer(checks).await?
+    }
+
+    /// Waits for a node's first requests, unless the bucket refuses them or stays out of reach.
+    pub async fn first_answer<T>(&self, requests: impl Future<Output = T>) -> Result<T, String> {
+        let mut requests = pin!(requests);
         for _ in 0..TURNS_OF_SILENCE {
-            if let Some(verdict) = self.host.timeout(TURN, &mut checks).await {
-                return verdict;
+            if let Some(answer) = self.host.timeout(TURN, &mut requests).await {
+                return Ok(answer);
             }
             if let Some(Fault::Refused(reason)) = self.last_fault() {
                 return Err(format!("the bucket refuses us: {reason}"));

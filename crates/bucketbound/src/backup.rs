@@ -9,6 +9,7 @@ use serde_json::json;
 use values::Zone;
 
 use crate::{
+    apart,
     aws::Elsewhere,
     identity::Identity,
     location::{Location, visitor},
@@ -45,8 +46,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     visitor.serving().await.ok_or(BackupError::NoNodes)?;
     let source = Source::new(&host, &from, visitor);
     let identity = Identity::number(&location, &from, &ClusterKey::read(&from).await?).await;
-    let target = open_target(&host, &location.beside(&to, elsewhere), identity).await;
-    let target = target.with_context(|| format!("refusing {to}"))?;
+    let there = location.beside(&to, elsewhere);
+    let open = async {
+        apart::expect(&host, &from, &location, &there).await?;
+        open_target(&host, &there, identity).await
+    };
+    let target = open.await.with_context(|| format!("refusing {to}"))?;
 
     let (bar, began) = (progress::bar("Copying databases", "pos", 0), host.now());
     let scrutiny = if shallow { Scrutiny::Length } else { Scrutiny::EveryByte };
@@ -95,8 +100,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 async fn open_target(host: &Host, location: &Location, source: u64) -> anyhow::Result<Target> {
     let bucket = location.open(host)?.for_class(Class::Bulk);
     location.reach(host, &bucket, bucket.get(FORMAT_KEY)).await?;
-    location.probe(host, &bucket).await?;
     let target = Target::new(host, &bucket);
+    // The probe writes, so a wrong place is refused first.
+    target.is_reserved(source).await?;
+    location.probe(host, &bucket).await?;
     target.reserve(source).await?;
     if bucket.get(FORMAT_KEY).await.is_some_and(|found| !envelope::is_intact(&found)) {
         eprintln!("The target's {FORMAT_KEY} was damaged, and is stored again.");

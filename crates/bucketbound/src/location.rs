@@ -6,7 +6,7 @@ use anyhow::{Context, anyhow, bail};
 use bucket::{Bucket, Store, spread};
 use futures::future::{join_all, try_join_all};
 use host::{Host, Outgoing};
-use node::{ClusterKey, Inspector, SecureNetwork, Visitor};
+use node::{ClusterKey, Inspector, SecureNetwork, Visitor, Writers};
 use stores::{S3Store, Striped};
 
 use crate::aws::{Elsewhere, Variables};
@@ -116,5 +116,6 @@ async fn expect_digests(host: &Host, server: &S3Store) -> anyhow::Result<()> {
 
 pub async fn visitor(host: &Host, bucket: &Bucket) -> anyhow::Result<Visitor> {
     let key = ClusterKey::read(bucket).await?;
-    Ok(Visitor::new(host, bucket, Arc::new(SecureNetwork::new(host, Outgoing, &key))))
+    let network = SecureNetwork::new(host, Outgoing, &key, Writers::watch(host, bucket));
+    Ok(Visitor::new(host, bucket, Arc::new(network)))
 }

@@ -1,10 +1,12 @@
 //! The command line: one module per command, and what every command needs from its process.
 //!
 //! The `lab` feature, which is on by default, adds the commands that try a cluster out. Without it the
-//! binary has only `node`, `check-bucket`, `status`, `upgrade`, `verify`, `export`, `backup`, `import`, `migrate` and `query`, and no fault can be injected
+//! binary has only `node`, `check-bucket`, `status`, `upgrade`, `verify`, `export`, `backup`, `promote`, `import`, `migrate` and `query`, and no fault can be injected
 //! into it.
 
+mod adoption;
 mod allocator;
+mod apart;
 mod audit;
 mod aws;
 mod backup;
@@ -27,6 +29,7 @@ mod migrate;
 mod node;
 mod process;
 mod progress;
+mod promote;
 mod query;
 mod status;
 mod upgrade;
@@ -83,6 +86,8 @@ enum Command {
     Query(query::Args),
     /// Copy one moment of a running cluster to another bucket. Only what has changed is copied again
     Backup(backup::Args),
+    /// Make a backup a cluster, so that nodes can start on it. It then takes no more backups
+    Promote(promote::Args),
     /// Serve a local S3-compatible bucket, with S3's latency and limits
     #[cfg(feature = "lab")]
     Bucket(lab::bucket::Args),
@@ -114,6 +119,7 @@ impl Command {
             Self::Upgrade(args) => upgrade::run(args).await,
             Self::Verify(args) => verify::run(args).await,
             Self::Backup(args) => backup::run(args).await,
+            Self::Promote(args) => promote::run(args).await,
             Self::Export(args) => export::run(args).await,
             Self::Import(args) => import::run(args).await,
             Self::Query(args) => query::run(args).await,

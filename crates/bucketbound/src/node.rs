@@ -8,23 +8,20 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use bucket::{Bucket, FORMAT_KEY, envelope};
-use futures::future::join_all;
+use bucket::Bucket;
 use host::{Host, Tcp, units};
-use node::{ClusterKey, Config, Node, NodeId, SecureNetwork, Target, Tuning, until_heartbeat};
-use protocol::keys;
+use node::{ClusterKey, Config, Node, NodeId, SecureNetwork, Target, Tuning, Writers};
 use tokio::net::TcpListener;
 
 use crate::{
-    allocator, audit::Keeper, certificate, http, identity::Identity, location::Location, process::stop_signal,
+    adoption, allocator, audit::Keeper, certificate, http, identity::Identity, location::Location,
+    process::stop_signal,
 };
 
 /// A killed process keeps its ports until the kernel has freed its memory, which can take seconds.
 const PORT_PATIENCE: Duration = Duration::from_secs(5);
 /// A cache disk that takes longer than this over one small file counts as hung.
 const DISK_PATIENCE: Duration = Duration::from_secs(2);
-/// A node whose heartbeat stands still for this long has lost its lease.
-const HEARTBEAT_PATIENCE: Duration = Duration::from_secs(15);
 /// For logins, monitors, peers and the bucket together.
 const OTHER_FILES: usize = 3072;
 const FEWEST_SEATS: usize = 1024;
@@ -134,8 +131,9 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
     );
 
     let bucket = args.location.open(&host)?.with_resends(!args.no_resends);
-    let key = adopt(&host, &args.location, &bucket).await.context("refusing this bucket")?;
+    let key = open_cluster(&host, &args.location, &bucket).await.context("refusing this bucket")?;
     let advertise = args.advertise.unwrap_or_else(|| peers.address().to_string());
+    let writers = Writers::join(&host, &bucket, &advertise);
     let config = Config {
         id: node_id(args.cache_dir.clone(), &advertise).await,
         advertise,
@@ -152,7 +150,7 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
         },
         tuning,
     };
-    let network = Arc::new(SecureNetwork::new(&host, peers, &key));
+    let network = Arc::new(SecureNetwork::new(&host, peers, &key, writers));
     let node = server::start(host, bucket, network, config).await;
     let clients = socket.listen(4096).with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!(address = %clients.local_addr()?, "accepting clients");
@@ -237,52 +235,11 @@ impl Args {
     }
 }
 
-/// Checks that the bucket can referee and is in our format, and gets the cluster's key from it.
-/// If it holds a backup, that becomes the cluster.
-async fn adopt(host: &Host, location: &Location, bucket: &Bucket) -> anyhow::Result<ClusterKey> {
-    location.probe(host, bucket).await?;
-    let (key, lost, ()) = tokio::join!(
-        refuse_a_lost_key(host, bucket),
-        lost_format(bucket),
-        protocol::await_conversion_allowed(host, bucket)
-    );
-    key?;
-    if let Some(format) = lost {
-        tracing::warn!(format, "object {FORMAT_KEY} is missing, and is stored again");
-        bucket.raise_format(format).await.map_err(anyhow::Error::msg)?;
-        protocol::upgrade::finish_again(bucket).await.map_err(anyhow::Error::msg)?;
-    }
-    let (format, key) = tokio::join!(bucket.adopt_format(), ClusterKey::adopt(bucket));
-    format.map_err(anyhow::Error::msg)?;
-    // Every refusal comes first, since no backup can mend a target once we have claimed it.
-    let (key, target) = (key?, Target::new(host, bucket));
+/// A backup is refused before anything is written to it.
+async fn open_cluster(host: &Host, location: &Location, bucket: &Bucket) -> anyhow::Result<ClusterKey> {
+    let target = Target::new(host, bucket);
+    bucket.first_answer(target.standing()).await.map_err(anyhow::Error::msg)??.expect_cluster()?;
+    let key = adoption::adopt(host, location, bucket).await?;
     tokio::join!(target.prepare_to_serve(), Identity::keep(location, bucket, &key)).0?;
     Ok(key)
-}
-
-/// If the bucket has lost the cluster's format, the newest that any node has written. To store ours would finish an upgrade.
-async fn lost_format(bucket: &Bucket) -> Option<u8> {
-    if bucket.get(FORMAT_KEY).await.is_some() {
-        return None;
-    }
-    let listed = bucket.list(keys::NODES, keys::PAST_TIME_MARKS).await;
-    let marks = listed.iter().filter(|object| keys::parse_mark(&object.key).is_some());
-    let bodies = join_all(marks.map(|mark| bucket.get(&mark.key))).await;
-    bodies.iter().flatten().filter(|it| envelope::is_intact(it)).map(|it| envelope::format_of(it)).max()
-}
-
-/// With a new key, we and the nodes that are running would refuse each other. If none is, a new one does no harm.
-async fn refuse_a_lost_key(host: &Host, bucket: &Bucket) -> anyhow::Result<()> {
-    // A node stores the key before its first heartbeat, so we look in the other order.
-    let listed = bucket.list(keys::NODES, keys::PAST_TIME_MARKS).await;
-    let has_marks = listed.iter().any(|object| keys::parse_mark(&object.key).is_some());
-    if has_marks && bucket.get(ClusterKey::OBJECT).await.is_none() {
-        let is_running = host.timeout(HEARTBEAT_PATIENCE, until_heartbeat(host, bucket)).await.is_some();
-        ensure!(
-            !is_running || bucket.get(ClusterKey::OBJECT).await.is_some(),
-            "object {} is missing, and nodes are running with it: restore it, or stop them all first",
-            ClusterKey::OBJECT
-        );
-    }
-    Ok(())
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Context;
 use bucket::{Bucket, ClassReport};
 use host::Host;
-use node::NodeStatus;
+use node::{NodeStatus, Target};
 use protocol::{Clock, Directory, Retention, ShardId, Tuning};
 use serde_json::json;
 
@@ -50,6 +50,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
                 json!({"nodes": entries.collect::<Vec<_>>(), "dollars": dollars, "history": history})
             );
         } else if nodes.is_empty() {
+            if let Err(why) = Target::new(&host, &bucket).standing().await?.expect_cluster() {
+                println!("{}: {why}.", args.location.place());
+            }
             println!("No node is running.");
         } else {
             show_nodes(&nodes);

@@ -13,7 +13,7 @@ use anyhow::{Context, bail, ensure};
 use bucket::{Bucket, FORMAT_KEY, Listed, envelope::Corrupt};
 use futures::{StreamExt, stream};
 use host::{Host, Map, Set};
-use node::{ClusterKey, Inspector, Target, until_heartbeat};
+use node::{ClusterKey, Inspector, Target, Writers, until_heartbeat};
 use pages::{PAGE_SIZE, PageError, SnapshotName};
 use parking_lot::Mutex;
 use protocol::{Audit, Damage, Epoch, ShardId, SnapshotId, keys};
@@ -192,6 +192,7 @@ impl ObjectChecker {
             FORMAT_KEY => Ok(true),
             ClusterKey::OBJECT => ClusterKey::decode(&body).map(|_| true),
             Identity::OBJECT => Identity::decode(&body).map(|_| true),
+            _ if Writers::is_registration(key) => Ok(true),
             _ => Ok(Target::check_object(key, &body)?
                 || pages::check_object(key, &body)?
                 || self.audit.lock().show(key, &body)?),

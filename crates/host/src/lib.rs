@@ -19,7 +19,7 @@ use std::{sync::Arc, time::Duration};
 pub use fair::{Admission, Counted, Debts, FairQueue, Stage, TenantThreads, Thread, UnderWay, give_way};
 use futures::future::BoxFuture;
 pub use lanes::{Lanes, Pushed};
-pub use network::{ConnectError, LONGEST_SILENCE, Network, Outgoing, Stream, Tcp, bind, set_options};
+pub use network::{Access, ConnectError, LONGEST_SILENCE, Network, Outgoing, Stream, Tcp, bind, set_options};
 pub use real::{RealMachine, start_serving};
 pub use time::{Instant, LOG_EVERY, POLL_EVERY, REST_AFTER_FAILURE, TICK, WarningLimit};
 use tokio::sync::{SetOnce, oneshot};

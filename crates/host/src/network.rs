@@ -23,11 +23,18 @@ pub enum ConnectError {
     Unreachable,
 }
 
+/// What a caller has proved that it may do to the cluster. A network that checks nothing trusts everyone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    Read,
+    Write,
+}
+
 /// One node's end of the network between nodes.
 pub trait Network: Send + Sync + 'static {
     /// May hang for ever, as a connection to a silent machine does.
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Box<dyn Stream>, ConnectError>>;
-    fn accept(&self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>>;
+    fn accept(&self) -> BoxFuture<'_, io::Result<(Box<dyn Stream>, Access)>>;
 }
 
 pub struct Tcp {
@@ -53,11 +60,11 @@ impl Network for Tcp {
         Box::pin(connect(self.address.ip(), address))
     }
 
-    fn accept(&self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>> {
+    fn accept(&self) -> BoxFuture<'_, io::Result<(Box<dyn Stream>, Access)>> {
         Box::pin(async move {
             let (stream, _) = self.listener.accept().await?;
             set_options(&stream)?;
-            Ok(Box::new(stream) as Box<dyn Stream>)
+            Ok((Box::new(stream) as _, Access::Write))
         })
     }
 }
@@ -70,7 +77,7 @@ impl Network for Outgoing {
         Box::pin(connect(Ipv4Addr::UNSPECIFIED.into(), address))
     }
 
-    fn accept(&self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>> {
+    fn accept(&self) -> BoxFuture<'_, io::Result<(Box<dyn Stream>, Access)>> {
         Box::pin(std::future::pending())
     }
 }

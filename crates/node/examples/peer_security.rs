@@ -8,7 +8,7 @@ use bucket::Bucket;
 use futures::future::join_all;
 use host::{Host, Network, Stream, Tcp};
 use lab::cluster::{Port, Usage};
-use node::{ClusterKey, SecureNetwork};
+use node::{ClusterKey, SecureNetwork, Writers};
 use stores::{Latency, MemoryStore};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -28,7 +28,7 @@ async fn cpu_of(work: impl Future) -> Duration {
 }
 
 async fn answer(network: Arc<dyn Network>) {
-    while let Ok(mut stream) = network.accept().await {
+    while let Ok((mut stream, _)) = network.accept().await {
         tokio::spawn(async move {
             while stream.read_exact(&mut [0; REQUEST]).await.is_ok() {
                 stream.write_all(&[0; REPLY]).await.unwrap();
@@ -76,7 +76,10 @@ async fn main() {
         let tcp = Tcp::listen(&address).await.unwrap();
         match secure {
             false => measure("plain", Arc::new(tcp), &address).await,
-            true => measure("TLS", Arc::new(SecureNetwork::new(&host, tcp, &key)), &address).await,
+            true => {
+                let writers = Writers::join(&host, &bucket, &address);
+                measure("TLS", Arc::new(SecureNetwork::new(&host, tcp, &key, writers)), &address).await
+            }
         }
     }
 }

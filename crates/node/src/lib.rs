@@ -41,7 +41,7 @@ use metrics::Metrics;
 use shared::Shared;
 
 pub use admin::{
-    backup::{Backup, BackupError, BackupReport, Source, Target},
+    backup::{Backup, BackupError, BackupReport, Source, Standing, Target},
     inspector::Inspector,
     visitor::{Loan, Visitor, until_heartbeat},
 };
@@ -52,6 +52,7 @@ pub use rpc::{
     channel::peer_format,
     secure::{ClusterKey, SecureNetwork},
     status::{Doubt, NodeStatus, ShardStatus},
+    writers::Writers,
 };
 
 pub struct Node {

@@ -6,6 +6,7 @@
 //! ```text
 //! cluster/format, cluster/key           written by the first node
 //! cluster/identity                      what backups know the cluster by
+//! cluster/peers/<key>-<address>         from format 14, each node's own key
 //! cluster/retention/<number>            how much of the past is kept; newest first
 //! cluster/revocation/<generation>       the roles had lost some right by this generation; only the last is kept
 //! cluster/backup..., <hash>/backup/...   only in a bucket that backups have gone to

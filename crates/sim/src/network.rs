@@ -14,7 +14,7 @@ use std::{
 
 use bytes::{Buf, Bytes};
 use futures::future::BoxFuture;
-use host::{ConnectError, Map, Network, Set, Stream};
+use host::{Access, ConnectError, Map, Network, Set, Stream};
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
@@ -42,7 +42,7 @@ struct Pipe {
 
 struct Listener {
     node: usize,
-    backlog: mpsc::UnboundedSender<Socket>,
+    backlog: mpsc::UnboundedSender<(Socket, Access)>,
 }
 
 #[derive(Default)]
@@ -78,10 +78,31 @@ impl Wires {
 
     /// The port is open until the result is dropped.
     pub fn listen(self: &Arc<Self>, node: usize, process: &Process, address: &str) -> Arc<dyn Network> {
+        self.port(node, process, address, Access::Write)
+    }
+
+    /// For a tool, which nodes allow only to read.
+    pub fn visit(self: &Arc<Self>, node: usize, process: &Process, address: &str) -> Arc<dyn Network> {
+        self.port(node, process, address, Access::Read)
+    }
+
+    fn port(
+        self: &Arc<Self>,
+        node: usize,
+        process: &Process,
+        address: &str,
+        access: Access,
+    ) -> Arc<dyn Network> {
         self.note_start(node);
         let (backlog, accepted) = mpsc::unbounded_channel();
         self.state.lock().listeners.insert(address.to_owned(), Listener { node, backlog });
-        Arc::new(Port { wires: self.clone(), node, process: process.clone(), accepted: accepted.into() })
+        Arc::new(Port {
+            wires: self.clone(),
+            node,
+            process: process.clone(),
+            access,
+            accepted: accepted.into(),
+        })
     }
 
     /// A connection, as each of two machines sees it.
@@ -203,7 +224,9 @@ struct Port {
     wires: Arc<Wires>,
     node: usize,
     process: Process,
-    accepted: tokio::sync::Mutex<mpsc::UnboundedReceiver<Socket>>,
+    /// What it can prove to those that it calls.
+    access: Access,
+    accepted: tokio::sync::Mutex<mpsc::UnboundedReceiver<(Socket, Access)>>,
 }
 
 impl Network for Port {
@@ -222,17 +245,17 @@ impl Network for Port {
             let refuses = state.refusing.contains(&callee) || state.rejected.contains(&(self.node, callee));
             drop(state);
             let (ours, theirs) = wires.pair(self.node, callee);
-            if refuses || backlog.send(theirs).is_err() {
+            if refuses || backlog.send((theirs, self.access)).is_err() {
                 return Err(ConnectError::Refused);
             }
             Ok(ours.held_by(&self.process))
         })
     }
 
-    fn accept(&self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>> {
+    fn accept(&self) -> BoxFuture<'_, io::Result<(Box<dyn Stream>, Access)>> {
         Box::pin(async move {
-            let socket = self.accepted.lock().await.recv().await.ok_or(io::ErrorKind::AddrInUse)?;
-            Ok(socket.held_by(&self.process))
+            let (socket, access) = self.accepted.lock().await.recv().await.ok_or(io::ErrorKind::AddrInUse)?;
+            Ok((socket.held_by(&self.process), access))
         })
     }
 }

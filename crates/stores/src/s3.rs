@@ -31,6 +31,7 @@ pub struct S3Store {
     /// Empty, or ends with a slash.
     prefix: Arc<str>,
     date: LastDate,
+    bucket_url: Arc<str>,
 }
 
 impl S3Store {
@@ -59,11 +60,27 @@ impl S3Store {
             .with_bucket_name(name)
             .with_http_connector(Connector(date.clone()))
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        let bucket_url = bucket_url(&builder, name)?.into();
         let client = Renewed::install(with_digests(builder))
             .and_then(AmazonS3Builder::build)
             .map_err(|error| format!("cannot open {url}: {error}"))?;
         let prefix = if prefix.as_ref().is_empty() { String::new() } else { format!("{prefix}/") };
-        Ok(Self { client, prefix: prefix.into(), date })
+        Ok(Self { client, prefix: prefix.into(), date, bucket_url })
+    }
+
+    /// Where the bucket is. It ends with a slash.
+    pub fn bucket_url(&self) -> &str {
+        &self.bucket_url
+    }
+
+    /// The same, with the prefix.
+    pub fn url(&self) -> String {
+        [&*self.bucket_url, &self.prefix].concat()
+    }
+
+    /// This bucket, at the prefix that `other` has in its own.
+    pub fn with_prefix_of(&self, other: &Self) -> Self {
+        Self { prefix: other.prefix.clone(), ..self.clone() }
     }
 
     /// Uploads an object with one bit flipped after its digest was taken. A sound bucket refuses it.
@@ -81,6 +98,26 @@ impl S3Store {
 
     fn path(&self, key: &str) -> Result<Path, Fault> {
         Path::parse([&self.prefix, key].concat()).map_err(|error| Fault::Refused(error.to_string()))
+    }
+}
+
+/// With virtual-hosted requests, an endpoint is one bucket's own, and the name in `s3://` is sent nowhere.
+fn bucket_url(builder: &AmazonS3Builder, name: &str) -> Result<String, String> {
+    let setting = |setting| builder.get_config_value(&setting);
+    let Some(endpoint) = setting(Setting::S3Endpoint).or(setting(Setting::Endpoint)) else {
+        return Ok(format!("s3://{name}/"));
+    };
+    let endpoint = endpoint.trim_end_matches('/');
+    let is_off = |value: String| ["false", "0", "off", "no", "n"].contains(&&*value.to_lowercase());
+    if setting(Setting::VirtualHostedStyleRequest).is_none_or(is_off) {
+        Ok(format!("{endpoint}/{name}/"))
+    } else if endpoint.contains(&format!("://{name}.")) || endpoint.ends_with(&format!("/{name}")) {
+        Ok(format!("{endpoint}/"))
+    } else {
+        Err(format!(
+            "the endpoint {endpoint} is not that of the bucket {name}. With AWS_VIRTUAL_HOSTED_STYLE_REQUEST, each \
+             bucket needs an endpoint of its own, which begins with its name"
+        ))
     }
 }
 

@@ -6,7 +6,7 @@ use anyhow::Result;
 use bucket::{Bucket, envelope, format::FORMAT_KEY};
 use futures::future::try_join_all;
 use host::{Host, Network, Tcp};
-use node::{ClusterKey, SecureNetwork};
+use node::{ClusterKey, SecureNetwork, Writers};
 use protocol::{IncarnationId, NodeId, keys};
 use tokio::{io::AsyncWriteExt, time::sleep};
 
@@ -15,7 +15,10 @@ use crate::{sample::Sample, support::*};
 async fn earlier_node(bucket: &Bucket, id: u64) -> Result<Infallible> {
     let port = Tcp::listen("127.0.0.1:0").await?;
     let key = keys::heartbeat(IncarnationId(id), NodeId(id), &port.address().to_string());
-    let port = SecureNetwork::new(&Host::real(), port, &ClusterKey::adopt(bucket).await?);
+    // Those nodes asked for nothing but the cluster's key.
+    bucket::format::begin_with_the_oldest();
+    let (host, cluster_key) = (Host::real(), ClusterKey::adopt(bucket).await?);
+    let port = SecureNetwork::new(&host, port, &cluster_key, Writers::watch(&host, bucket));
     let beat = async {
         // A heartbeat's size is its counter.
         for count in (0..64).cycle() {
@@ -26,7 +29,7 @@ async fn earlier_node(bucket: &Bucket, id: u64) -> Result<Infallible> {
     };
     let greet = async {
         loop {
-            let mut caller = port.accept().await?;
+            let (mut caller, _) = port.accept().await?;
             tokio::spawn(async move {
                 caller.write_all(b"BKBPEER\x13").await?;
                 tokio::io::copy(&mut caller, &mut tokio::io::sink()).await

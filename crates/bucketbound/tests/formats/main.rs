@@ -248,7 +248,11 @@ async fn a_killed_cluster_opens_whole(format: u8) -> Result<()> {
 
 async fn a_backup_opens_whole(format: u8) -> Result<()> {
     let sample = Sample::unpack(format, "backup").await?;
+    let objects = bucket_of(&sample.cluster)?.list("", None).await;
+    assert!(complaint(&sample.cluster, &["node"]).await?.contains("bucketbound promote"));
+    assert_eq!(bucket_of(&sample.cluster)?.list("", None).await, objects);
     check_tools(&sample, 20, "Ann,Bob,Zoë").await?;
+    printed(&sample.cluster, &["promote"]).await?;
     sample.start().await?;
     let moment = sample.record.past.iter().find(|it| it.name == "backup").context("no backup's moment")?;
     carry_on(&sample, &moment.answers).await?;

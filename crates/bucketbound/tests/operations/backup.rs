@@ -1,6 +1,13 @@
 //! `backup`, and a second cluster on what it leaves.
 
-use std::{path::Path, process::Stdio, sync::Arc};
+use std::{
+    path::Path,
+    process::Stdio,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+};
 
 use anyhow::Result;
 use bucket::Bucket;
@@ -10,8 +17,9 @@ use lab::{
     cluster::{Cache, Cluster, NodeOptions, Options, Storage},
 };
 use serde_json::Value;
+use stores::S3Store;
 
-use crate::{copies::notes, support::*};
+use crate::{copies::notes, proxy, support::*};
 
 const TARGET: &str = "s3://bucketbound/backup";
 const MERCHANTS: usize = 6;
@@ -76,6 +84,7 @@ async fn a_backup_under_load_holds_one_moment_and_the_next_copies_only_what_chan
     let target = target_of(&source, restored_dir.path()).await?;
     let verified = printed(&target, &["verify"]).await?;
     assert!(verified.contains("Sound databases: 9.") && !verified.contains("not ours"), "{verified}");
+    printed(&target, &["promote"]).await?;
     futures::try_join!(target.add_node(NodeOptions::default()), target.add_node(NodeOptions::default()))?;
     let restored = &mut connect(&target, 1).await?;
     insist(sql, &format!("SET bucketbound.as_of = {}", last["moment"].to_string().replace('"', "'"))).await?;
@@ -104,7 +113,7 @@ async fn a_backup_under_load_holds_one_moment_and_the_next_copies_only_what_chan
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_backup_that_is_killed_is_resumed_or_finished_by_the_first_node() -> Result<()> {
+async fn a_backup_that_is_killed_is_resumed_or_finished_by_its_promotion() -> Result<()> {
     let (dir, restored_dir) = (tempfile::tempdir()?, tempfile::tempdir()?);
     let source = Cluster::start(without_latency(dir.path(), 1)).await?;
     let (sql, target) = (&mut connect(&source, 0).await?, target_of(&source, restored_dir.path()).await?);
@@ -115,6 +124,7 @@ async fn a_backup_that_is_killed_is_resumed_or_finished_by_the_first_node() -> R
     interrupt(&source, &target, "/db/slow/", &staged).await?;
     assert!(complaint(&target, &["node"]).await?.contains("has not finished"));
     assert!(complaint(&target, &["verify"]).await?.contains("has not finished"));
+    assert!(complaint(&target, &["promote"]).await?.contains("has not finished"));
     let resumed = back_up(&source).await?["bytes"].as_u64();
     let afresh: Value = serde_json::from_str(
         &printed(&source, &["backup", "--to", "s3://bucketbound/other", "--json"]).await?,
@@ -128,6 +138,7 @@ async fn a_backup_that_is_killed_is_resumed_or_finished_by_the_first_node() -> R
     printed(&target, &["verify"]).await?;
     source.node(0).kill().await;
     assert!(complaint(&source, &["backup", "--to", "s3://bucketbound/other"]).await?.contains("no node"));
+    printed(&target, &["promote"]).await?;
     target.add_node(NodeOptions::default()).await?;
     let counts = "SELECT count(*) FROM shop.notes; SELECT count(*) FROM slow.notes";
     assert_eq!(ask(&mut connect(&target, 0).await?, counts).await, "10,10");
@@ -248,6 +259,8 @@ async fn a_backup_goes_to_another_server_with_keys_of_its_own() -> Result<()> {
         format!("backup --to {to} --to-endpoint {endpoint} --to-access-key-id far --to-secret-access-key s");
     printed(&source, &Vec::from_iter(backup.split(' '))).await?;
     source.stop().await;
+    far.control()?.clear_faults().await?;
+    printed(&far, &["promote"]).await?;
     far.add_node(NodeOptions::default()).await?;
     assert_eq!(ask(&mut connect(&far, 0).await?, "SELECT cents FROM t").await, "1999");
     Ok(())
@@ -273,7 +286,7 @@ async fn a_backup_mends_its_targets_key_and_earlier_records() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_node_that_refuses_a_damaged_target_leaves_it_for_the_next_backup_to_mend() -> Result<()> {
+async fn a_promotion_that_refuses_a_damaged_target_leaves_it_for_the_next_backup_to_mend() -> Result<()> {
     let (dir, restored_dir) = (tempfile::tempdir()?, tempfile::tempdir()?);
     let source = Cluster::start(without_latency(dir.path(), 1)).await?;
     let target = target_of(&source, restored_dir.path()).await?;
@@ -281,9 +294,10 @@ async fn a_node_that_refuses_a_damaged_target_leaves_it_for_the_next_backup_to_m
     back_up(&source).await?;
     for key in ["cluster/format", "cluster/key"] {
         bucket_of(&target)?.put(key, "damaged".into()).await;
-        assert!(complaint(&target, &["node"]).await?.contains(key));
+        assert!(complaint(&target, &["promote"]).await?.contains(key));
         back_up(&source).await?;
     }
+    printed(&target, &["promote"]).await?;
     target.add_node(NodeOptions::default()).await?;
     assert_eq!(ask(&mut connect(&target, 0).await?, "SELECT cents FROM t").await, "1999");
     Ok(())
@@ -308,4 +322,85 @@ async fn backups_go_on_after_a_new_cluster_key_but_not_from_a_copy_of_the_bucket
     futures::try_join!(async { source.node(0).restart(Cache::Empty).await }, start_copy)?;
     assert!(complaint(&copy, &["backup", "--to", TARGET]).await?.contains("another cluster"));
     back_up(&source).await.map(drop)
+}
+
+async fn writes_so_far(cluster: &Cluster) -> Result<u64> {
+    let stats = cluster.control()?.stats().await?;
+    Ok(stats.put + stats.delete)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_started_on_a_backup_writes_nothing_until_it_is_promoted() -> Result<()> {
+    let (dir, far_dir) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let source = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let far = Cluster::start(without_latency(far_dir.path(), 0)).await?;
+    let (to, endpoint) = (far.location(), far.control()?.url());
+    let back_up = ["backup", "--to", &to, "--to-endpoint", endpoint];
+    for cluster in [&source, &far] {
+        assert!(complaint(cluster, &["promote"]).await?.contains("holds no backup"));
+    }
+    assert_eq!(writes_so_far(&far).await?, 0);
+
+    let sql = &mut connect(&source, 0).await?;
+    insist(sql, "CREATE TABLE t AS SELECT 1 AS cents").await?;
+    printed(&source, &back_up).await?;
+    let before = writes_so_far(&far).await?;
+    assert!(complaint(&far, &["node"]).await?.contains("run `bucketbound promote`"));
+    assert!(printed(&far, &["status"]).await?.contains("run `bucketbound promote`"));
+    assert_eq!(writes_so_far(&far).await?, before);
+
+    insist(sql, "UPDATE t SET cents = 2").await?;
+    printed(&source, &back_up).await?;
+    assert!(printed(&far, &["promote"]).await?.contains("is now a cluster"));
+    far.add_node(NodeOptions::default()).await?;
+    let restored = &mut connect(&far, 0).await?;
+    assert_eq!(ask(restored, "UPDATE t SET cents = cents + 1 RETURNING cents").await, "3");
+    assert!(printed(&far, &["promote"]).await?.contains("is a cluster already"));
+    assert_eq!(ask(restored, "SELECT cents FROM t").await, "3");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_target_that_is_the_source_by_any_name_is_refused_before_anything_is_written() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let source = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let (own, url) = (source.location(), source.control()?.url());
+    let has_written = Arc::new(AtomicBool::new(false));
+    let noted = has_written.clone();
+    // To this server, every bucket's name means the source's.
+    let alias = proxy::before(url.to_owned(), move |request| {
+        noted.fetch_or(request.method() != "GET", SeqCst);
+        *request.uri_mut() = request.uri().to_string().replacen("/vault", "/bucketbound", 1).parse().unwrap();
+        None
+    })
+    .await;
+    let refusal = async |variables: &[(&str, &str)], to: &[&str]| {
+        let mut backup = tokio::process::Command::new(BINARY);
+        backup.args(["backup", "--bucket", &own, "--to"]).args(to).envs(source.variables("operator"));
+        let ended = backup.env("AWS_ENDPOINT_URL", &alias).envs(variables.iter().copied()).output().await?;
+        assert!(!ended.status.success() && !has_written.load(SeqCst), "{to:?}: {ended:?}");
+        anyhow::Ok(String::from_utf8(ended.stderr)?)
+    };
+    for to in [&own, &format!("{own}/"), &format!("{own}/nightly"), "s3://bucketbound"] {
+        assert!(refusal(&[], &[to]).await?.contains("one of the two lies inside the other"), "{to}");
+    }
+    for to in ["s3://vault/nightly", &own.replace("bucketbound", "vault")] {
+        assert!(refusal(&[], &[to]).await?.contains("leads to the source's own bucket"), "{to}");
+    }
+    let direct = [("AWS_ENDPOINT_URL", url)];
+    assert!(refusal(&direct, &[TARGET, "--to-endpoint", &alias]).await?.contains("the source's own bucket"));
+    let endpoint = format!("{alias}/bucketbound");
+    let hosted = [("AWS_VIRTUAL_HOSTED_STYLE_REQUEST", "true"), ("AWS_ENDPOINT_URL", &endpoint)];
+    assert!(refusal(&hosted, &["s3://vault/nightly"]).await?.contains("is not that of the bucket vault"));
+
+    // A copy of the source in the target's bucket does not make that the source.
+    let copy =
+        S3Store::with_variables(&own.replace("bucketbound", "vault"), source.variables("copy")).unwrap();
+    let (from, to) = (bucket_of(&source)?, Bucket::new(Host::real(), Arc::new(copy)));
+    for object in from.list("", None).await {
+        if let Some(body) = from.get(&object.key).await {
+            to.put(&object.key, body).await;
+        }
+    }
+    printed(&source, &["backup", "--to", "s3://vault/nightly"]).await.map(drop)
 }

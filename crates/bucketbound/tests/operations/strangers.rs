@@ -6,7 +6,7 @@ use anyhow::Result;
 use bucket::{Bucket, FORMAT_KEY};
 use host::{ConnectError, Host, Network, Outgoing};
 use lab::cluster::{Cache, Cluster, NodeOptions, Port};
-use node::{ClusterKey, SecureNetwork};
+use node::{ClusterKey, SecureNetwork, Writers};
 use stores::MemoryStore;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -19,8 +19,9 @@ fn bucket_of(cluster: &Cluster) -> Result<Bucket> {
     Ok(Bucket::new(Host::real(), Arc::new(cluster.store()?)))
 }
 
-fn network(key: &ClusterKey) -> SecureNetwork<Outgoing> {
-    SecureNetwork::new(&Host::real(), Outgoing, key)
+async fn network(bucket: &Bucket) -> Result<SecureNetwork<Outgoing>> {
+    let (host, key) = (Host::real(), ClusterKey::adopt(bucket).await?);
+    Ok(SecureNetwork::new(&host, Outgoing, &key, Writers::watch(&host, bucket)))
 }
 
 fn holds(haystack: &[u8], needle: &[u8]) -> bool {
@@ -45,12 +46,12 @@ async fn only_holders_of_the_key_are_heard_and_silent_strangers_delay_nobody() -
 
     let elsewhere =
         Bucket::new(Host::real(), Arc::new(MemoryStore::new(Host::real(), stores::Latency::NONE)));
-    let foreign = network(&ClusterKey::adopt(&elsewhere).await?);
+    let foreign = network(&elsewhere).await?;
     assert_eq!(foreign.connect(&address).await.err(), Some(ConnectError::Unreachable));
     let nobody = Port::any()?;
     assert_eq!(foreign.connect(&nobody.address().to_string()).await.err(), Some(ConnectError::Refused));
 
-    let (member, mut greeting) = (network(&ClusterKey::read(&bucket).await?), [0; 7]);
+    let (member, mut greeting) = (network(&bucket).await?, [0; 7]);
     let mut stream = member.connect(&address).await.expect("the key lets us in");
     stream.read_exact(&mut greeting).await?;
     assert_eq!(&greeting, b"BKBPEER");

@@ -156,7 +156,7 @@ mod tests {
         let listen = async |node| Tcp::listen(&wires.peer_address(node).to_string()).await.unwrap();
         let (first, second, proxy) = (listen(0).await, listen(1).await, wires.proxy_address(1).to_string());
         let mut caller = first.connect(&proxy).await.unwrap();
-        let mut called = second.accept().await.unwrap();
+        let (mut called, _) = second.accept().await.unwrap();
 
         wires.cut(&[(0, 1)]);
         caller.write_u8(1).await.unwrap();

@@ -16,8 +16,9 @@ use crate::{
     rpc::{
         channel::{Frame, Inbox, Outbox},
         link::HANG_UP_AFTER,
-        message::{Footing, Notice, Reply, Request, Reveal, Task},
-        plan::{Part, Token},
+        message::{Footing, Notice, Reply, Request, Task},
+        plan::Token,
+        readers,
         refusal::{Cause, Refusal},
         status::NodeStatus,
     },
@@ -150,11 +151,8 @@ impl Visitor {
         done
     }
 
-    /// To the owner this is an interactive transaction that has yet to run a statement.
     async fn pin(&self, Loan { shard, owner, pin, .. }: &Loan, footing: Footing) -> Result<Reply, Refusal> {
-        let part = Arc::new(Part::new(shard.clone()));
-        let reveal = Reveal { early_counts: true, when_settled: false };
-        self.ask(owner, shard, Task::Step { part, pin: *pin, footing, reveal }, false).await
+        self.ask(owner, shard, readers::pin(shard, *pin, footing), false).await
     }
 
     async fn ask(&self, node: &Node, shard: &ShardId, task: Task, resolve: bool) -> Result<Reply, Refusal> {
@@ -224,5 +222,68 @@ impl Line {
             }
             Cause::Unreachable
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use host::{Outgoing, Tcp};
+    use lab::client::{Connection, Login};
+    use protocol::{NodeId, Timestamp};
+    use sql::{Effect, Statement};
+    use stores::{Latency, MemoryStore};
+    use values::SqlState;
+
+    use super::*;
+    use crate::{
+        ClusterKey, Config, SecureNetwork, Writers,
+        rpc::plan::{Goal, Part},
+    };
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_reader_of_the_bucket_changes_nothing_through_a_peer_port() {
+        let host = Host::real();
+        let bucket = Bucket::new(host.clone(), Arc::new(MemoryStore::new(host.clone(), Latency::NONE)));
+        let (key, port) =
+            (ClusterKey::adopt(&bucket).await.unwrap(), Tcp::listen("127.0.0.1:0").await.unwrap());
+        let advertise = port.address().to_string();
+        let network = SecureNetwork::new(&host, port, &key, Writers::join(&host, &bucket, &advertise));
+        let (front, tuning) = Default::default();
+        let config =
+            Config { id: NodeId(1), advertise, memory_bytes: 64 << 20, disk_cache: None, front, tuning };
+        let node = crate::Node::start(host.clone(), bucket.clone(), Arc::new(network), config).await;
+        let (ours, theirs) = tokio::io::duplex(64 << 10);
+        let served = node.clone();
+        host.spawn(async move { served.serve(theirs).await });
+        let mut client = Connection::open(ours, &Login::default()).await.unwrap();
+        client.query("CREATE DATABASE shop; CREATE TABLE shop.t AS SELECT 1999 AS cents").await.unwrap();
+
+        let visit = |writers| {
+            Visitor::new(&host, &bucket, Arc::new(SecureNetwork::new(&host, Outgoing, &key, writers)))
+        };
+        let (reader, writer) =
+            (visit(Writers::watch(&host, &bucket)), visit(Writers::join(&host, &bucket, "peer")));
+        let (owner, shard) = (reader.running().await.remove(0), ShardId("shop".into()));
+        let update =
+            Statement::new("UPDATE t SET cents = cents + 1".into(), Default::default(), Effect::Write);
+        let part = Arc::new(Part { statements: vec![update], ..Part::new(shard.clone()) });
+        let Task::Step { pin, footing, reveal, .. } = readers::pin(&shard, Token(1), Footing::Tip) else {
+            unreachable!()
+        };
+        let commit = Task::Run(part.clone(), Goal::Commit);
+        for task in [commit.clone(), Task::Step { part, pin, footing, reveal }, Task::OpenToDrop] {
+            let refusal = reader.ask(&owner, &shard, task, true).await.unwrap_err();
+            assert_eq!(refusal.into_error().state, SqlState::INSUFFICIENT_PRIVILEGE);
+        }
+        let status = || Request::Status { shards: 0 };
+        assert!(reader.call(&owner, Some(Notice::Unsteady), status()).await.is_err());
+        reader.clock.observe(Timestamp(u64::MAX / 4));
+        reader.call(&owner, None, status()).await.unwrap();
+        assert!(node.shared.clock.now() < Timestamp(u64::MAX / 4));
+        assert!(reader.borrow_snapshot(&shard).await.unwrap().is_some());
+
+        // The same request is good from one who can write the bucket.
+        writer.ask(&owner, &shard, commit, true).await.unwrap();
+        assert_eq!(client.query("SELECT cents FROM shop.t").await.unwrap()[0].rows[0].text(0), Some("2000"));
     }
 }

@@ -1,9 +1,9 @@
 //! Authenticated, encrypted streams between nodes, with nothing to set up.
 //!
-//! Whoever can read the bucket can read all the data, so being able to read it is the credential.
-//! The first node leaves a private key there, and both ends of every connection prove, in TLS 1.3,
+//! The first node leaves a private key in the bucket, and both ends of every connection prove, in TLS 1.3,
 //! that they hold it. It is a raw key (RFC 7250): a certificate would bring names and an expiry date,
-//! and we trust no clock.
+//! and we trust no clock. That shows that they can read the bucket. From format 14, nodes go on to prove that they
+//! can [write](super::writers) it. Either end asks for that once it has heard of the format, and the other follows.
 
 use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
@@ -12,14 +12,17 @@ use bucket::{
     envelope::{self, Corrupt},
 };
 use futures::future::BoxFuture;
-use host::{ConnectError, Host, Network, Stream, WarningLimit};
+use host::{Access, ConnectError, Host, Network, Stream, WarningLimit};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    sync::{mpsc, oneshot},
+};
 use tokio_rustls::{
     TlsAcceptor, TlsConnector,
     rustls::{
-        self, CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig,
-        SignatureScheme,
+        self, CertificateError, ClientConfig, ConnectionCommon, DigitallySignedStruct, DistinguishedName,
+        ServerConfig, SignatureScheme,
         client::{
             AlwaysResolvesClientRawPublicKeys, Resumption,
             danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
@@ -35,6 +38,10 @@ use tokio_rustls::{
     },
 };
 
+use super::writers::{CHALLENGE, Session, Writers};
+
+/// The protocol that a caller names in its handshake (RFC 7301) to ask for a writer's proof.
+const WRITERS: &[u8] = b"bucketbound-writers";
 /// What precedes an Ed25519 seed in PKCS #8 (RFC 8410).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 /// Strangers may connect and say nothing. Each gets this long, and the oldest makes room for a new
@@ -95,6 +102,7 @@ impl ClusterKey {
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
         // A connection lasts as long as its two nodes do, so there is never one to resume.
         (client.resumption, server.send_tls13_tickets) = (Resumption::disabled(), 0);
+        server.alpn_protocols = vec![WRITERS.into()];
         Ok((Arc::new(client).into(), Arc::new(server).into()))
     }
 }
@@ -107,21 +115,24 @@ fn provider() -> CryptoProvider {
     }
 }
 
+type Admitted = io::Result<(Box<dyn Stream>, Access)>;
+
 /// A network on which only holders of the cluster's key can be reached or heard.
 pub struct SecureNetwork<N> {
     host: Host,
     plain: N,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
+    writers: Arc<Writers>,
     /// Oldest first. Dropping one ends its handshake.
     handshakes: Mutex<VecDeque<oneshot::Sender<()>>>,
-    admit: mpsc::Sender<io::Result<Box<dyn Stream>>>,
-    admitted: tokio::sync::Mutex<mpsc::Receiver<io::Result<Box<dyn Stream>>>>,
+    admit: mpsc::Sender<Admitted>,
+    admitted: tokio::sync::Mutex<mpsc::Receiver<Admitted>>,
     warnings: WarningLimit,
 }
 
 impl<N: Network> SecureNetwork<N> {
-    pub fn new(host: &Host, plain: N, key: &ClusterKey) -> Self {
+    pub fn new(host: &Host, plain: N, key: &ClusterKey, writers: Arc<Writers>) -> Self {
         // The first random bytes take tens of milliseconds of CPU, which no peer's deadline should include.
         provider().secure_random.fill(&mut [0]).expect("the system has randomness");
         let (connector, acceptor) = key.configure().expect("any 32 bytes are a key");
@@ -132,6 +143,7 @@ impl<N: Network> SecureNetwork<N> {
             plain,
             connector,
             acceptor,
+            writers,
             handshakes,
             admit,
             admitted: admitted.into(),
@@ -147,25 +159,60 @@ impl<N: Network> SecureNetwork<N> {
         if handshakes.len() > HANDSHAKES_AT_ONCE {
             handshakes.pop_front();
         }
-        let (host, handshake, admit) = (self.host.clone(), self.acceptor.accept(stream), self.admit.clone());
+        let (host, admit) = (self.host.clone(), self.admit.clone());
+        let handshake = answer(self.acceptor.clone(), self.writers.clone(), stream);
         self.host.spawn(async move {
             tokio::select! {
                 biased;
                 _ = evicted => {}
                 ended = host.timeout(HANDSHAKE_LIMIT, handshake) => if let Some(ended) = ended {
                     // If nobody is accepting, the caller will dial again.
-                    let _ = admit.try_send(ended.map(|stream| Box::new(stream) as _));
+                    let _ = admit.try_send(ended);
                 }
             }
         });
     }
 
+    async fn call(&self, stream: Box<dyn Stream>) -> io::Result<Box<dyn Stream>> {
+        let (anyone, asks) = (std::net::Ipv4Addr::UNSPECIFIED.into(), Writers::are_required());
+        let protocols = Vec::from_iter(asks.then(|| WRITERS.into()));
+        let mut stream = self.connector.with_alpn(protocols).connect(anyone, stream).await?;
+        let session = session(stream.get_ref().1)?;
+        if asks {
+            self.writers.greet(&mut stream, &session).await?;
+            return Ok(Box::new(stream));
+        }
+        // The callee always speaks first. Longer reads pass this buffer by.
+        let mut stream = BufReader::with_capacity(1, stream);
+        if stream.fill_buf().await? == [CHALLENGE] {
+            self.writers.catch_up().await?;
+            self.writers.greet(&mut stream, &session).await?;
+        }
+        Ok(Box::new(stream))
+    }
+
     /// Says why a handshake failed, unless the connection merely broke.
     fn warn(&self, address: Option<&str>, error: &io::Error) {
         if error.kind() == io::ErrorKind::InvalidData && self.warnings.allows(self.host.now()) {
-            tracing::warn!(address, %error, "refusing a peer: it did not prove that it holds this cluster's key");
+            tracing::warn!(address, %error, "refusing a peer: it did not prove that it holds this cluster's keys");
         }
     }
+}
+
+async fn answer(acceptor: TlsAcceptor, writers: Arc<Writers>, stream: Box<dyn Stream>) -> Admitted {
+    let mut stream = acceptor.accept(stream).await?;
+    let (tls, mut access) = (stream.get_ref().1, Access::Write);
+    if tls.alpn_protocol().is_some() || Writers::are_required() {
+        let session = session(tls)?;
+        writers.catch_up().await?;
+        access = writers.admit(&mut stream, &session).await?;
+    }
+    Ok((Box::new(stream), access))
+}
+
+fn session<Side>(tls: &ConnectionCommon<Side>) -> io::Result<Session> {
+    tls.export_keying_material(Session::default(), b"EXPORTER-bucketbound-writers", None)
+        .map_err(io::Error::other)
 }
 
 impl<N: Network> Network for SecureNetwork<N> {
@@ -173,24 +220,22 @@ impl<N: Network> Network for SecureNetwork<N> {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Box<dyn Stream>, ConnectError>> {
         Box::pin(async move {
             let stream = self.plain.connect(address).await?;
-            let anyone = std::net::Ipv4Addr::UNSPECIFIED.into();
-            let secured = self.connector.connect(anyone, stream).await;
-            let secured = secured.inspect_err(|error| self.warn(Some(address), error));
-            Ok(Box::new(secured.map_err(|_| ConnectError::Unreachable)?) as _)
+            let secured = self.call(stream).await.inspect_err(|error| self.warn(Some(address), error));
+            secured.map_err(|_| ConnectError::Unreachable)
         })
     }
 
-    fn accept(&self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>> {
+    fn accept(&self) -> BoxFuture<'_, Admitted> {
         Box::pin(async move {
             let mut admitted = self.admitted.lock().await;
             loop {
                 tokio::select! {
                     biased;
                     Some(ended) = admitted.recv() => match ended {
-                        Ok(stream) => return Ok(stream),
+                        Ok(admitted) => return Ok(admitted),
                         Err(error) => self.warn(None, &error),
                     },
-                    stream = self.plain.accept() => self.begin_handshake(stream?),
+                    accepted = self.plain.accept() => self.begin_handshake(accepted?.0),
                 }
             }
         })

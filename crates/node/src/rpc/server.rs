@@ -3,8 +3,8 @@
 use std::{io, sync::Arc, time::Duration};
 
 use front::no_room;
-use host::{Host, Stream, TICK};
-use protocol::{IncarnationId, Members};
+use host::{Access, Host, Stream, TICK};
+use protocol::{Clock, IncarnationId, Members};
 use tokio::io::AsyncReadExt;
 
 use super::{
@@ -14,6 +14,7 @@ use super::{
     large::{Assembly, Large},
     message::Request,
     peers::Peers,
+    readers,
     refusal::{Cause, Refusal},
     relay::OPENING,
 };
@@ -44,10 +45,10 @@ impl Server {
     pub async fn accept_peers(self: Arc<Self>) {
         loop {
             match self.shared.network.accept().await {
-                Ok(stream) => {
+                Ok((stream, access)) => {
                     let this = self.clone();
                     self.host.duty(async move {
-                        if let Err(error) = this.answer(stream).await
+                        if let Err(error) = this.answer(stream, access).await
                             && error.kind() == io::ErrorKind::InvalidData
                         {
                             tracing::warn!(%error, "refusing a caller");
@@ -62,7 +63,7 @@ impl Server {
         }
     }
 
-    async fn answer(self: &Arc<Self>, stream: Box<dyn Stream>) -> io::Result<()> {
+    async fn answer(self: &Arc<Self>, stream: Box<dyn Stream>, access: Access) -> io::Result<()> {
         let ((mut reader, mut writer), outbox) =
             (tokio::io::split(stream), Arc::new(Outbox::new(&self.shared.clock)));
         let here = |reaches_caller| outbox.send(&Frame::Here(self.me, self.handler.load(), reaches_caller));
@@ -76,10 +77,13 @@ impl Server {
         });
         let listen = async {
             let opening = reader.read_u64().await?.to_be_bytes();
-            if opening == OPENING {
+            if opening == OPENING && access == Access::Write {
                 return Ok(());
             }
-            let mut inbox = Inbox::new(opening.chain(&mut reader), &self.shared.clock);
+            // A reader must not move our clock.
+            let clock =
+                if access == Access::Write { self.shared.clock.clone() } else { Clock::new(&self.host) };
+            let mut inbox = Inbox::new(opening.chain(&mut reader), &clock);
             let mut assembly = Assembly::default();
             loop {
                 let frame = inbox.next(|| incoming.heard()).await?;
@@ -87,6 +91,21 @@ impl Server {
                     return Err(io::ErrorKind::ConnectionAborted.into());
                 }
                 match frame {
+                    _ if access == Access::Read && !readers::may_send(&frame) => {
+                        return Err(io::Error::new(
+                            io::ErrorKind::InvalidData,
+                            "it may only read the bucket",
+                        ));
+                    }
+                    Frame::Call(id, request, time_left) if access == Access::Read => {
+                        match readers::restrict(request) {
+                            Ok(request) => {
+                                let caller = Caller::peer(&connection, id, request.tenant().cloned());
+                                self.serve_call(request, time_left, caller);
+                            }
+                            Err(refusal) => Caller::peer(&connection, id, None).refuse(refusal),
+                        }
+                    }
                     Frame::Call(id, request, time_left) => {
                         let caller = Caller::peer(&connection, id, request.tenant().cloned());
                         self.serve_call(request, time_left, caller);

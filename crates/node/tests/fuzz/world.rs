@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io, panic::AssertUnwindSafe, sync::Arc, time::D
 
 use bucket::Bucket;
 use futures::{FutureExt, future::BoxFuture};
-use host::{ConnectError, Host, Machine, Network, Stream};
+use host::{Access, ConnectError, Host, Machine, Network, Stream};
 use lab::client::{Connection, Failure, Login, Statement, Style};
 use node::{Config, Node, Tuning};
 use pages::{CacheConfig, PageStore};
@@ -108,9 +108,12 @@ impl Network for Port {
         Box::pin(async move { if heard { Ok(Box::new(ours) as _) } else { Err(ConnectError::Refused) } })
     }
 
-    fn accept(&self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>> {
+    fn accept(&self) -> BoxFuture<'_, io::Result<(Box<dyn Stream>, Access)>> {
         Box::pin(async {
-            Ok(Box::new(self.1.lock().await.recv().await.ok_or(io::ErrorKind::NotFound)?) as _)
+            Ok((
+                Box::new(self.1.lock().await.recv().await.ok_or(io::ErrorKind::NotFound)?) as _,
+                Access::Write,
+            ))
         })
     }
 }

@@ -30,7 +30,7 @@ async fn back_up_on(
     let host = process.host();
     let [from, to] =
         [&cluster.bucket, target].map(|it| Bucket::new(host.clone(), it.store(machine, &process)));
-    let network = cluster.wires.listen(machine, &process, "backup:0");
+    let network = cluster.wires.visit(machine, &process, "backup:0");
     let source = Source::new(&host, &from, Visitor::new(&host, &from, network));
     let (target, scrutiny) = (Target::new(&host, &to), pages::Scrutiny::EveryByte);
     let backup = Backup { host: host.clone(), source, target, concurrency: 2, scrutiny };
@@ -47,7 +47,7 @@ async fn back_up_on(
     }
 }
 
-/// Starts a node on the target, and asks it.
+/// Promotes the target, starts a node on it, and asks that.
 pub async fn restore(
     cluster: &Cluster,
     target: &Arc<SimulatedBucket>,
@@ -56,7 +56,7 @@ pub async fn restore(
     let process = cluster.executor.start_process(CLIENTS);
     let (host, advertise) = (process.host(), String::from("restored:0"));
     let bucket = Bucket::new(host.clone(), target.store(CLIENTS, &process));
-    Target::new(&host, &bucket).prepare_to_serve().await.map_err(|error| error.to_string())?;
+    Target::new(&host, &bucket).promote().await.map_err(|error| error.to_string())?;
     let network = cluster.wires.listen(CLIENTS, &process, &advertise);
     let (front, tuning) = (front::Config::default(), cluster.setup.node.clone());
     let config = Config { id: NodeId(1), advertise, memory_bytes: 64 << 20, disk_cache: None, front, tuning };

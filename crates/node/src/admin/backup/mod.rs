@@ -30,7 +30,7 @@ pub(super) use self::target::Unserved;
 use self::target::{Copied, Record};
 pub use self::{
     source::Source,
-    target::{BackupError, Target},
+    target::{BackupError, Standing, Target},
 };
 use crate::rpc::message::Forked;
 

@@ -3,7 +3,6 @@
 use std::{future::ready, sync::Arc, time::Duration};
 
 use bucket::Bucket;
-use front::Terms;
 use futures::{StreamExt, TryStreamExt, stream};
 use host::{Host, Map, TICK};
 use pages::PageStore;
@@ -16,15 +15,13 @@ use crate::{
     admin::visitor::{Line, Node, Visitor},
     rpc::{
         message::{Forked, Reply, Request, Survey, Task},
-        plan::Part,
+        readers,
         refusal::{Cause, Refusal},
     },
     shard::storage::Snapshotted,
     times::LONGEST_OUTAGE,
 };
 
-/// Nodes hold a backup's requests back under overload, and charge its memory, as they would one merchant's.
-const TENANT: &str = "pg_backup";
 const LISTINGS_AT_ONCE: usize = 256;
 /// In one group.
 const MANIFESTS_AT_ONCE: usize = 4;
@@ -88,8 +85,7 @@ impl Source {
         moment: Timestamp,
         known: Timestamp,
     ) -> Result<Option<Forked>, BackupError> {
-        let terms = Terms { tenant: Some(TENANT.into()), ..Terms::default() };
-        let task = Task::BackUp { part: Arc::new(Part { terms, ..Part::new(shard.clone()) }), moment, known };
+        let task = Task::BackUp { part: readers::part_of_a_backup(shard), moment, known };
         let request = |resolve| Request::for_owner(shard, task.clone(), resolve);
         match self.insist(request).await? {
             Reply::BackedUp(forked) => Ok(forked.into_inner().map(|forked| *forked)),

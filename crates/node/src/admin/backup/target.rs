@@ -3,7 +3,7 @@
 //! A run is the owner of a new epoch of each database that has changed. It uploads the pages, and *stages* a manifest
 //! where no node looks. It commits by creating the next numbered *record*, which names those manifests. Only then does
 //! it *install* them, one by one. Whoever finds a record that is not installed finishes that first, and needs no source
-//! for it. Before a node serves the target, it takes the next number itself, so no backup can commit under it.
+//! for it. No node serves the target until it is *promoted*. That takes the next number itself, so no backup can commit under nodes.
 //! It then deletes what runs that never committed have left, stores a directory for each group, and one more record,
 //! without databases, to say that it has.
 //! `models/backup.py` checks all this.
@@ -50,11 +50,18 @@ pub enum BackupError {
     NotABackup,
     #[error("the target holds backups of another cluster: back up to another place")]
     AnotherSource,
-    #[error("nodes have served the target, so it takes no more backups")]
+    #[error("the target has been promoted, so it takes no more backups")]
     Served,
+    #[error(
+        "it holds a backup, which no node serves. To make it a cluster, which takes no more backups, run \
+         `bucketbound promote` with the same --bucket"
+    )]
+    NotPromoted,
+    #[error("it holds no backup")]
+    NoBackup,
     #[error("the first backup to this bucket has not finished: run `bucketbound backup` again")]
     Unfinished,
-    #[error("another backup to the same target finished first, or nodes have started on it")]
+    #[error("another backup to the same target finished first, or it has been promoted")]
     Overtaken,
     #[error(
         "no node of the source answers, and only a running cluster can name one moment for all its databases"
@@ -117,6 +124,14 @@ pub(in crate::admin) struct Copied {
 impl Record {
     pub fn last_change_of(&self, shard: &ShardId) -> Timestamp {
         self.databases.get(shard).map(|copied| copied.changed_at).unwrap_or_default()
+    }
+
+    fn standing(&self) -> Standing {
+        match self {
+            Self { is_served: true, .. } => Standing::Promoted,
+            Self { number: 0, .. } => Standing::Reserved,
+            _ => Standing::Backup,
+        }
     }
 
     /// What a directory says of a database in this backup.
@@ -207,6 +222,37 @@ pub(super) fn page_store(host: &Host, bucket: &Bucket) -> Arc<PageStore> {
 
 pub(in crate::admin) type Unserved = BTreeMap<ShardId, (protocol::Record, Option<Copied>)>;
 
+/// What a bucket is to backups.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It is empty, or it began as a cluster.
+    NeverATarget,
+    /// Its first backup has not finished.
+    Reserved,
+    Backup,
+    Promoted,
+}
+
+impl Standing {
+    /// Whether a node may start there.
+    pub fn expect_cluster(self) -> Result<(), BackupError> {
+        match self {
+            Self::NeverATarget | Self::Promoted => Ok(()),
+            Self::Reserved => Err(BackupError::Unfinished),
+            Self::Backup => Err(BackupError::NotPromoted),
+        }
+    }
+
+    /// Whether it may be promoted, for the first time or again.
+    pub fn expect_backup(self) -> Result<(), BackupError> {
+        match self {
+            Self::Backup | Self::Promoted => Ok(()),
+            Self::Reserved => Err(BackupError::Unfinished),
+            Self::NeverATarget => Err(BackupError::NoBackup),
+        }
+    }
+}
+
 /// A bucket that may hold backups.
 pub struct Target {
     bucket: Bucket,
@@ -218,31 +264,44 @@ impl Target {
         Self { bucket: bucket.clone(), pages: page_store(host, bucket) }
     }
 
-    /// For a node that is about to start. It costs two listings unless the bucket has held a backup.
+    /// It writes nothing, and costs two listings unless the bucket has held a backup.
+    pub async fn standing(&self) -> Result<Standing, BackupError> {
+        Ok(self.read_newest().await?.map_or(Standing::NeverATarget, |(record, _)| record.standing()))
+    }
+
+    /// For a node that is about to start. It finishes a promotion that was cut short.
     pub async fn prepare_to_serve(&self) -> Result<(), BackupError> {
-        while let Some(record) = self.newest().await? {
-            if record.is_served {
-                // The backup's manifests have no ancestors, so any earlier moment would seem to hold nothing.
-                Retention::begin_at(&self.bucket, record.moment, record.retention).await;
-                if record.databases.is_empty() {
-                    break;
-                }
-                self.delete_uncommitted(&record).await;
-                let records = record
-                    .databases
-                    .iter()
-                    .map(|(shard, it)| (shard.clone(), it.epoch, record.in_directory(shard, it)));
-                protocol::found_groups(&self.bucket, records.collect(), record.moment).await;
-                let (databases, present) = Default::default();
-                self.create(&Record { number: record.number + 1, databases, present, ..record }).await;
-            } else if record.number == 0 {
-                return Err(BackupError::Unfinished);
-            } else {
-                tracing::info!(number = record.number, "serving a backup, so this bucket will take no more");
-                self.create(&Record { number: record.number + 1, is_served: true, ..record }).await;
-            }
+        let standing = self.standing().await?;
+        standing.expect_cluster()?;
+        if standing == Standing::Promoted {
+            self.promote().await?;
         }
         Ok(())
+    }
+
+    /// Makes the newest backup a cluster, unless it is one, and returns that backup's moment.
+    pub async fn promote(&self) -> Result<Timestamp, BackupError> {
+        loop {
+            let record = self.newest().await?.ok_or(BackupError::NoBackup)?;
+            record.standing().expect_backup()?;
+            if !record.is_served {
+                self.create(&Record { number: record.number + 1, is_served: true, ..record }).await;
+                continue;
+            }
+            // The backup's manifests have no ancestors, so any earlier moment would seem to hold nothing.
+            Retention::begin_at(&self.bucket, record.moment, record.retention).await;
+            if record.databases.is_empty() {
+                return Ok(record.moment);
+            }
+            self.delete_uncommitted(&record).await;
+            let records = record
+                .databases
+                .iter()
+                .map(|(shard, it)| (shard.clone(), it.epoch, record.in_directory(shard, it)));
+            protocol::found_groups(&self.bucket, records.collect(), record.moment).await;
+            let (databases, present) = Default::default();
+            self.create(&Record { number: record.number + 1, databases, present, ..record }).await;
+        }
     }
 
     /// Deletes what runs have staged and uploaded beyond the `served` record, since no node would ever look for it.
@@ -340,19 +399,25 @@ impl Target {
         self.pages.check_import(&prefix, copied.epoch.0, &manifest, scrutiny).await
     }
 
-    /// Reserves an empty bucket for the backups of `source`, or checks that it is reserved so.
-    pub async fn reserve(&self, source: u64) -> Result<(), BackupError> {
+    /// Whether the bucket is reserved for the backups of `source`. Fails unless it could be. It writes nothing.
+    pub async fn is_reserved(&self, source: u64) -> Result<bool, BackupError> {
         // A run writes the format after its first record, so we look in the other order.
         let has_cluster = self.bucket.get(FORMAT_KEY).await.is_some();
-        loop {
-            match self.newest().await? {
-                None if has_cluster => return Err(BackupError::NotABackup),
-                None => _ = self.create(&Record { source, ..Record::default() }).await,
-                Some(record) if record.is_served => return Err(BackupError::Served),
-                Some(record) if record.source != source => return Err(BackupError::AnotherSource),
-                Some(_) => return Ok(()),
-            }
+        match self.read_newest().await? {
+            None if has_cluster => Err(BackupError::NotABackup),
+            None => Ok(false),
+            Some((record, _)) if record.is_served => Err(BackupError::Served),
+            Some((record, _)) if record.source != source => Err(BackupError::AnotherSource),
+            Some(_) => Ok(true),
         }
+    }
+
+    /// Reserves an empty bucket for the backups of `source`, or checks that it is reserved so.
+    pub async fn reserve(&self, source: u64) -> Result<(), BackupError> {
+        while !self.is_reserved(source).await? {
+            self.create(&Record { source, ..Record::default() }).await;
+        }
+        self.newest().await.map(drop)
     }
 
     /// The newest record, once it is installed.
