@@ -452,6 +452,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A column with a schema was read from an alias, so a DELETE of one row deleted all](bug-a-qualified-column-meant-an-alias.md) | fixed |
 | sql | [A read of the past was told that it had an advisory lock](bug-a-read-of-the-past-was-given-an-advisory-lock.md) | fixed |
 | sql | [A row trigger limits the size of a lone COPY](bug-a-row-trigger-limits-a-lone-copy.md) | fixed |
+| sql | [A search of the catalogs found no merchant](bug-a-search-of-the-catalogs-found-no-merchant.md) | fixed |
 | sql | [A search path of `shop--eu` paid `shop`](bug-a-search-path-led-to-another-merchant.md) | fixed |
 | sql | [A sequence that was read as a table missed what others had drawn](bug-a-sequence-was-read-as-of-the-snapshot.md) | fixed |
 | sql | [A `setval` could take effect after its 40001](bug-a-setval-landed-after-its-refusal.md) | fixed |
@@ -587,6 +588,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [A first role that was rolled back made later grants fail](bug-a-first-role-that-was-rolled-back.md) | fixed |
 | security | [A forged number from a peer overflowed](bug-a-forged-number-overflowed.md) | fixed |
 | security | [A grant of SELECT, INSERT, UPDATE and DELETE let a role drop tables](bug-a-grant-gave-more-than-it-named.md) | fixed |
+| security | [A grant on a database lifted row security](bug-a-grant-on-a-database-lifted-row-security.md) | fixed |
 | security | [A grant on a mistyped name waited for the next merchant](bug-a-grant-waited-for-the-next-merchant.md) | fixed |
 | security | [A merchant's view or function could lend a superuser's rights](bug-a-merchant-borrowed-a-superusers-rights.md) | fixed |
 | security | [A merchant learnt names that the platform's statement had brought](bug-a-merchant-learnt-the-platforms-names.md) | fixed |
@@ -604,6 +606,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [A supplied verifier can show that its role exists](bug-a-supplied-verifier-shows-its-role.md) | fixed |
 | security | [An export held temporary tables, and rows that never committed](bug-an-export-held-other-sessions-rows.md) | fixed |
 | security | [An imported trigger lent the importer's rights](bug-an-imported-trigger-lent-the-importers-rights.md) | fixed |
+| security | [An open transaction read on after a revoke](bug-an-open-transaction-read-on-after-a-revoke.md) | fixed |
 | security | [Any definition gave its role every enum](bug-any-definition-took-every-type.md) | fixed |
 | security | [CONNECT was enough to hear every notification](bug-connect-was-enough-to-hear.md) | fixed |
 | security | [Definitions passed by the check of rights](bug-definitions-passed-by-the-check-of-rights.md) | fixed |

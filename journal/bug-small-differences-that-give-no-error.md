@@ -4,16 +4,20 @@ Kind: bug. Area: sql. Status: open.
 
 It was listed as a limit of [moving oids by a hash](bug-the-oid-of-a-type-was-read-in-another-merchant.md). An independent reading of a3d88760, by a model, called it a wrong answer.
 
-**Test.** `known_bug_two_of_40_000_merchants_have_the_same_oids`.
+**Test.** `known_bug_an_oid_that_was_shown_is_taken_for_what_it_meant_then`.
 
 ## What was mended
 
 A session remembers the types that it has described, and took a number for such a type even if the path led to another database with that range, or it had since read that one's catalog. It now refuses both:
 `a_type_that_was_described_earlier_is_not_taken_for_another_merchants`. A driver's lookup still follows the latest description.
 
+An oid from another connection was taken for one of any database that the session had met, if it fell in that one's range. A session now remembers the oids that results have shown it, up to 2,048.
+For any other, unless the query names a schema, it lists the databases and asks each whose range may hold the oid. That is about one among 40,000. If one has it, the query is refused:
+`an_oid_from_another_connection_is_not_taken_for_that_of_an_overlapping_range`. So `\d` and a driver's lookups cost no more than before, and are never refused for this.
+
 ## What is left
 
-An oid whose database the session has not met is refused, unless it falls in the range of one that it has met.
+The connection has been shown a number for one merchant's object, and is then given the same number for another's, with nothing to name that merchant. No byte that the client sends tells this from `\d`.
 
 These were worked out on paper, and none was built.
 

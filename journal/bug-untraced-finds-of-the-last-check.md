@@ -2,12 +2,11 @@
 
 Kind: bug. Area: testing. Status: open.
 
-Independent tests of bf7107f3 and of the fixes after it, run by models, saw these. The first two were repeated with a control, and most others were seen once. No fix has been tried, and none has a test.
+Independent tests of bf7107f3 and of the fixes after it, run by models, saw these. The first was repeated with a control, and most others were seen once. No fix has been tried, and none has a test.
 
 | What happened | Lead |
 |---|---|
 | In `FOR r IN SELECT nextval('s'), f(currval('s')) FROM t`, each call of `f` got the same value | a3d88760 does it too. The arguments are gathered apart from the other columns |
-| A transaction that was open at a `REVOKE` went on reading that table as of its snapshot | Rights are read from the snapshot. Sequences ask the present instead |
 | A `FOR UPDATE` loop ran its body for rows that the body had deleted | All rows are gathered first |
 | `information_schema.columns` named columns that the role had no grant on | |
 | A lost segment that held `pg_access` stopped every `DROP DATABASE` | |

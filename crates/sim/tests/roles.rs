@@ -105,3 +105,50 @@ fn an_open_transaction_uses_a_sequence_only_by_rights_that_still_stand() {
         }
     });
 }
+
+#[test]
+fn an_open_transaction_reads_nothing_that_has_been_revoked_since_it_began() {
+    on_one_node(200 * SECOND, async |cluster| {
+        let mut owner = cluster.log_in_to(0, "shop").await.unwrap();
+        for step in [
+            "CREATE ROLE clerk; CREATE ROLE lender; CREATE ROLE app; GRANT CONNECT ON DATABASE shop TO clerk",
+            "GRANT ALL ON DATABASE shop TO app",
+            "CREATE TABLE notes AS SELECT 1 AS n; CREATE TABLE other (n int); GRANT SELECT ON other TO clerk",
+            "CREATE VIEW lent AS TABLE notes; ALTER VIEW lent OWNER TO lender; GRANT SELECT ON lent TO clerk",
+            "CREATE FUNCTION peek() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT n FROM notes); END'",
+        ] {
+            owner.query(step).await.unwrap();
+        }
+        cluster.sleep(5 * SECOND).await;
+        let restore = "GRANT SELECT ON notes TO clerk, lender; GRANT EXECUTE ON FUNCTION peek TO PUBLIC;
+            GRANT USAGE ON SCHEMA public TO PUBLIC; ALTER TABLE notes DISABLE ROW LEVEL SECURITY";
+        let (revoke, secure) =
+            ("REVOKE ALL ON notes FROM clerk", "ALTER TABLE notes ENABLE ROW LEVEL SECURITY");
+        let mut session = cluster.log_in_to(0, "shop").await.unwrap();
+        for (role, query, change, expected) in [
+            ("clerk", "TABLE notes", revoke, "42501"),
+            ("clerk", "DECLARE later CURSOR FOR TABLE notes; FETCH later; CLOSE later", revoke, "42501"),
+            ("clerk", "SELECT peek()", revoke, "42501"),
+            ("clerk", "SELECT peek()", "REVOKE ALL ON FUNCTION peek FROM PUBLIC", "42501"),
+            ("clerk", "TABLE lent", "REVOKE ALL ON notes FROM lender", "42501"),
+            ("clerk", "TABLE public.notes", "REVOKE ALL ON SCHEMA public FROM PUBLIC", "42501"),
+            ("clerk", "TABLE notes", secure, "40001"),
+            ("app", "TABLE notes", secure, "40001"),
+            // These take nothing from it, so it keeps its snapshot.
+            ("clerk", "TABLE notes", "REVOKE ALL ON notes FROM lender; UPDATE notes SET n = n + 1", "None"),
+            ("clerk", "TABLE notes", "CREATE TABLE later (n int); UPDATE notes SET n = n + 1", "None"),
+        ] {
+            owner.query(restore).await.unwrap();
+            for step in ["BEGIN", &format!("SET LOCAL ROLE {role}"), query, "SAVEPOINT before"] {
+                session.query(step).await.expect(step);
+            }
+            owner.query(change).await.unwrap();
+            let outcome = format!("{:?}", session.query(query).await.err());
+            assert!(outcome.contains(expected), "after {change}, {query} gave {outcome}");
+            if expected == "42501" && !change.contains("SCHEMA") {
+                session.query("ROLLBACK TO before; TABLE other").await.expect(change);
+            }
+            session.query("ROLLBACK").await.unwrap();
+        }
+    });
+}

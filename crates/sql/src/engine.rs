@@ -48,6 +48,8 @@ pub struct RunOptions<'a> {
     /// Whether a COPY first moves its table to unused pages, so that all that it changes can [spill](pages::Spill).
     pub moves_table: bool,
     pub locking: crate::locks::Locking,
+    /// Set if the image is a snapshot whose rights may be out of date.
+    pub rights_change: Option<&'a Arc<crate::RightsChange>>,
 }
 
 impl<'a> RunOptions<'a> {
@@ -66,6 +68,7 @@ impl<'a> RunOptions<'a> {
             payer: None,
             moves_table: false,
             locking: Default::default(),
+            rights_change: None,
         }
     }
 }
@@ -194,6 +197,17 @@ impl Engine {
             worker.transact(&image, options, |open| open.set_missing(is_missing).describe(statement))
         })?;
         Ok(described.map(|(description, _)| description))
+    }
+
+    /// For an image that is not empty.
+    pub fn permissions(
+        &self,
+        image: &Image,
+        options: &RunOptions,
+    ) -> Result<Result<crate::Permissions, SqlError>, Stop> {
+        let read =
+            self.with_worker(options, |worker| worker.transact(image, options, |open| open.permissions()))?;
+        Ok(read.map(|(permissions, _)| permissions))
     }
 
     /// Does other work for a statement, such as scanning it, within the limits that running it would have.

@@ -90,7 +90,7 @@ pub use notify::{Notification, Notifications};
 pub use owed::Owed;
 pub use permit::{denied_change, of_change};
 pub use privileges::Privileges;
-pub use rights::{Actor, Group, Principal};
+pub use rights::{Actor, Group, Permissions, Principal, RightsChange};
 pub use schema::schema_fingerprint;
 pub use sequence::{CurrentValues, Drawn, Hearing, Shortage, uses::Uses as SequenceUses};
 pub use sqlite::heap::make_every_table_a_heap;

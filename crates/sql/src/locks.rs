@@ -15,15 +15,16 @@ use serde::{Deserialize, Serialize};
 use values::Cell;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub(crate) use self::{
+    definitions::differ,
+    findings::{Look, Order},
+    notes::{Loop, Mark, NewRows, Notes},
+    trace::Written,
+};
 pub use self::{
     findings::{Findings, RowName},
     footprint::Footprint,
     prelude::Prelude,
-};
-pub(crate) use self::{
-    findings::{Look, Order},
-    notes::{Loop, Mark, NewRows, Notes},
-    trace::Written,
 };
 use crate::catalog::Id;
 

@@ -225,15 +225,6 @@ impl Context {
 #[cfg(test)]
 mod tests {
     #[test]
-    #[should_panic(expected = "has another's oids")]
-    fn known_bug_two_of_40_000_merchants_have_the_same_oids() {
-        let mut origins = std::collections::BTreeSet::new();
-        for name in (0..40_000).map(|number| format!("m{number:05}")) {
-            assert!(origins.insert(super::origin(&name)), "{name} has another's oids");
-        }
-    }
-
-    #[test]
     fn the_largest_oid_is_moved_without_an_overflow() {
         assert_eq!(super::of_type(u32::MAX, "shop"), Some(u32::MAX));
     }

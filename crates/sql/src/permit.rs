@@ -12,7 +12,9 @@ use crate::{
     catalog::{Catalog, Id, MAX_CATALOG_BYTES, Relation},
     locks::Mode,
     plan::{Plan, Work},
-    rights::{Actor, Allowed, Authority, Demands, Kind, Need, Rights, WHOLE, denied},
+    rights::{
+        Actor, Allowed, Authority, Demands, Kind, Need, Rights, RowRule, WHOLE, denied, ledger, ledger_denied,
+    },
     sqlite::{Connection, context::Context, failure, layout::CATALOG},
 };
 
@@ -60,15 +62,7 @@ pub fn load(
         let rights = Rights::decode(&stored)?;
         *last = Some((stored, Arc::new(rights)));
     }
-    let mut rights = last.as_ref().map(|(_, rights)| rights.clone());
-    if let Some((rights, lenders)) = rights.as_mut().zip(settings.and_then(|it| it.lenders.as_ref())) {
-        for actor in lenders.iter() {
-            if rights.is_wrong_about(actor) {
-                Arc::make_mut(rights).correct(actor);
-            }
-        }
-    }
-    Ok(rights)
+    Ok(last.as_ref().map(|(_, rights)| rights.clone().corrected(settings)))
 }
 
 pub fn store(connection: &Connection, rights: Rights) -> Result<()> {
@@ -126,10 +120,11 @@ pub fn as_role<T>(connection: &Connection, role: Actor, work: impl FnOnce() -> R
 
 impl Demands {
     /// Whether [`check`] has nothing to do for a role that has these privileges.
-    pub fn are_met_by(&self, held: Privileges) -> bool {
+    fn are_met_by(&self, held: Privileges) -> bool {
         held.is_all()
             && self.row_rules.is_empty()
             && !self.shows_rights
+            && !self.writes_ledger
             && self.needs.iter().all(|need| need.through.is_none())
     }
 }
@@ -149,7 +144,12 @@ pub fn check(connection: &Connection, demands: &Demands, writes: bool) -> Result
     if let Some(need) = demands.needs.iter().find(|need| !is_met(need)) {
         return Err(denied(&context.catalog, if need.takes_owner { NOT_OWNER } else { DENIED }, need.object));
     }
-    match demands.row_rules.iter().find(|rule| rule.policies.is_some() || context.may_not_borrow_past()) {
+    context.check_not_revoked(&demands.needs)?;
+    if demands.writes_ledger && !ledger(&context.catalog).is_some_and(|it| context.may_change_ledger(it.id)) {
+        return Err(ledger_denied());
+    }
+    let is_bound = |rule: &&RowRule| rule.policies.is_some() || context.may_not_borrow_past(rule.table);
+    match demands.row_rules.iter().find(is_bound) {
         Some(rule) if context.settings.as_ref().is_some_and(|it| it.wants_every_row) => fail!(
             INSUFFICIENT_PRIVILEGE,
             "query would be affected by row-level security policy for table \"{}\"",
@@ -159,16 +159,20 @@ pub fn check(connection: &Connection, demands: &Demands, writes: bool) -> Result
     }
 }
 
-/// For a statement or an expression of stored code.
-pub fn check_inside(connection: &Connection, plan: &Plan) -> Result<()> {
-    let held = connection.context().actor.privileges;
-    if plan.demands.are_met_by(held) { Ok(()) } else { check(connection, &plan.demands, plan.writes) }
+/// For a client's statement, and for a statement or an expression of stored code.
+pub fn check_plan(connection: &Connection, plan: &Plan) -> Result<()> {
+    let context = connection.context();
+    if plan.demands.are_met_by(context.actor.privileges) && context.rights_change.is_none() {
+        return Ok(());
+    }
+    drop(context);
+    check(connection, &plan.demands, plan.writes)
 }
 
 /// Every call of stored code passes here, whatever made it. A trigger's function is asked for when the trigger is made.
 pub fn check_call(connection: &Connection, function: Id) -> Result<()> {
     let context = connection.context();
-    if !context.catalog.has_rights || context.actor.owns_database() {
+    if !context.catalog.has_rights && context.rights_change.is_none() || context.actor.owns_database() {
         return Ok(());
     }
     drop(context);
@@ -244,9 +248,15 @@ impl Context {
     /// Any one of the privileges will do.
     fn check_holds(&self, id: Id, kind: Kind, any: Allowed) -> Result<()> {
         match self.actor.privileges.is_all() || self.authority().held(id, kind).intersects(any) {
-            true => Ok(()),
+            true => self.check_not_revoked(&[Need { takes_any: true, ..Need::new(id, kind, any) }]),
             false => Err(denied(&self.catalog, DENIED, id)),
         }
+    }
+
+    fn check_not_revoked(&self, needs: &[Need]) -> Result<()> {
+        self.rights_change
+            .as_ref()
+            .map_or(Ok(()), |it| it.check(&self.actor, self.settings.as_deref(), needs))
     }
 
     /// For the functions that are told of a sequence only as they run.
@@ -272,10 +282,12 @@ impl Context {
     }
 
     /// In the past, a view or a function would pick a table's rows by what was true then, and so lend some that are now hidden.
-    fn may_not_borrow_past(&self) -> bool {
+    fn may_not_borrow_past(&self, table: Id) -> bool {
         self.counters.is_past && {
             let sender = self.running.as_ref().map_or_else(|| self.actor.clone(), |it| it.caller.actor());
-            !sender.bypasses_row_security() && !sender.owns_database()
+            let is_owner =
+                Authority { actor: &sender, rights: self.rights() }.is_owner_of(self.catalog.table(table));
+            !(sender.bypasses_row_security() || sender.owns_database() && is_owner)
         }
     }
 
@@ -290,7 +302,7 @@ impl Context {
             _ if !authority.held(object, Kind::Table).contains(Allowed::SELECT) => {
                 Err(denied(&self.catalog, DENIED, object))
             }
-            Some(Relation::Table(table)) if table.has_row_security && self.may_not_borrow_past() => {
+            Some(Relation::Table(table)) if table.has_row_security && self.may_not_borrow_past(object) => {
                 Err(denied(&self.catalog, DENIED, object))
             }
             Some(Relation::Table(table)) if authority.policies(table).is_some() => {

@@ -352,6 +352,11 @@ impl Statement {
         crate::Actor { role: self.role.clone(), privileges: self.privileges }
     }
 
+    /// For a write: whether its sender may change the definitions of every database, and so needs no grant on this one.
+    pub(crate) fn is_by_platform(&self) -> bool {
+        self.confined_to.is_none() && self.privileges.contains(Privileges::CREATE)
+    }
+
     pub fn rollback_to(savepoint: u32) -> Self {
         Self {
             savepoint,

@@ -11,7 +11,7 @@ use crate::{
     Stop, advisory, define, naming, oids, permit,
     plan::{HiddenCatalogs, Plan, Step, Work},
     program::Output,
-    rights::{Authority, Rights},
+    rights::{Authority, Permissions, Rights, RightsChange},
     run::{self, Runner},
     schema::{self, Schema},
     sequence::Counters,
@@ -33,6 +33,7 @@ pub struct Transaction<'a> {
     moves_table: bool,
     has_moved_table: bool,
     of_failure: Option<Box<Effects>>,
+    rights_change: Option<Arc<RightsChange>>,
 }
 
 impl<'a> Transaction<'a> {
@@ -41,6 +42,7 @@ impl<'a> Transaction<'a> {
         caches: &'a mut Caches,
         schema: Arc<Schema>,
         defined: &'a mut bool,
+        rights_change: Option<Arc<RightsChange>>,
     ) -> Self {
         let (has_changed_locks, carried, moves_table, has_moved_table) = Default::default();
         Self {
@@ -54,6 +56,7 @@ impl<'a> Transaction<'a> {
             moves_table,
             has_moved_table,
             of_failure: None,
+            rights_change,
         }
     }
 
@@ -122,6 +125,11 @@ impl<'a> Transaction<'a> {
             loads_in_order,
             ..Description::new(parameter_types(plan, statement).collect(), columns)
         })
+    }
+
+    pub fn permissions(&self) -> Result<Permissions> {
+        let catalog = self.schema.catalog.clone();
+        Ok(Permissions { rights: permit::load(self.connection, &catalog, None)?, catalog })
     }
 
     pub fn look_at<T>(&self, rows: &[&crate::locks::RowName], look: crate::locks::Look<T>) -> Result<Vec<T>> {
@@ -293,9 +301,7 @@ impl<'a> Transaction<'a> {
         }
         check(plan, statement)?;
         let arguments = self.begin(&cached, statement)?;
-        if !plan.demands.are_met_by(statement.privileges) {
-            permit::check(self.connection, &plan.demands, plan.writes)?;
-        }
+        permit::check_plan(self.connection, plan)?;
         if let Work::Steps(_, Step::Write(write)) = &plan.work
             && plan.copied.is_some()
         {
@@ -467,6 +473,8 @@ impl<'a> Transaction<'a> {
         context.naming.clone_from(&statement.naming);
         context.sender.clone_from(&statement.sender);
         (context.actor, context.rights) = (statement.actor(), None);
+        context.is_platform = statement.is_by_platform();
+        context.rights_change = self.rights_change.as_ref().filter(|it| it.binds(statement)).cloned();
         context.path.clone_from(path);
         context.databases.clone_from(&statement.databases);
         context.roles.clone_from(&statement.roles);

@@ -137,7 +137,14 @@ impl Worker {
             pooled.is_loaded = !pooled.connection.file.is_doomed();
             // Only a budget bounds what a statement may do with rows that are not there.
             pooled.connection.file.scout(options.budget.is_some());
-            work(&mut Transaction::new(&pooled.connection, &mut self.caches, schema, &mut defined))
+            let rights_change = options.rights_change.cloned();
+            work(&mut Transaction::new(
+                &pooled.connection,
+                &mut self.caches,
+                schema,
+                &mut defined,
+                rights_change,
+            ))
         });
 
         let mut context = pooled.connection.context();
@@ -149,6 +156,7 @@ impl Worker {
         };
         // The next database to use this connection may be another merchant's.
         (context.shelf, (context.locks, context.counters)) = (Shelf::default(), Default::default());
+        context.rights_change = None;
         if defined {
             context.catalog = Arc::default();
         }

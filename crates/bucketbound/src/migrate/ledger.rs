@@ -5,8 +5,8 @@
 //! attempts at one file, by any number of runs, only one can commit. That makes every query here safe to
 //! send again after an unknown outcome. After an error, the ledger says whether it was the file's fault.
 //!
-//! The merchant can write this table, so what we read from it is bounded, and is trusted for that
-//! database alone.
+//! No grant on a database lets a role change this table, and each file's transaction takes it over. But a merchant may have
+//! made it, so what we read from it is bounded, and is trusted for that database alone.
 
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use tokio_postgres::error::SqlState;
@@ -122,7 +122,8 @@ pub async fn apply(
     let schema_hash = schema_hash.map_or("NULL".into(), escape_literal);
     let create = if before == 0 { create() } else { String::new() };
     let claim = format!(
-        "{create} SELECT 1 / (count(applied_at) = {before})::int FROM {TABLE};
+        "{create} ALTER TABLE {TABLE} OWNER TO CURRENT_USER;
+         SELECT 1 / (count(applied_at) = {before})::int FROM {TABLE};
          DELETE FROM {TABLE} WHERE applied_at IS NULL;
          INSERT INTO {TABLE} (version, name, checksum, applied_at, schema_hash) VALUES ({}, now(), {schema_hash})",
         identity(file)

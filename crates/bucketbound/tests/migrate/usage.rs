@@ -116,6 +116,29 @@ async fn a_changed_file_stops_the_run_until_it_is_accepted() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_merchant_cannot_have_a_file_applied_twice() -> Result<()> {
+    let fleet = Fleet::small(2).await?;
+    fleet.sql("CREATE ROLE mill; GRANT ALL ON DATABASE m01, m02 TO mill").await?;
+    // The second has made its ledger itself, by restoring a dump.
+    let ledger = "CREATE TABLE m02.bucketbound_migrations (version bigint PRIMARY KEY, name text, checksum text,
+        applied_at timestamptz, error text, schema_hash text); INSERT INTO m02.bucketbound_migrations VALUES (1, '', '')";
+    fleet.sql(&format!("SET ROLE mill; {ledger}")).await?;
+    fleet.write("1_credit.sql", CREDIT);
+    fleet.write("2_credit.sql", CREDIT);
+    fleet.migrate("").await.exits(0);
+    for name in fleet.names() {
+        for edit in ["DELETE FROM # WHERE version = 2", "DROP TABLE #"] {
+            let edit = edit.replace('#', &format!("{name}.bucketbound_migrations"));
+            let refusal = format!("{:?}", fleet.sql(&format!("SET ROLE mill; {edit}")).await);
+            assert!(refusal.contains("permission denied for table"), "{edit} gave {refusal}");
+        }
+    }
+    fleet.migrate("").await.exits(0);
+    assert_eq!(fleet.balances().await?, [2, 2]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_merchant_that_tampers_with_its_ledger_is_named_and_left_alone() -> Result<()> {
     let fleet = Fleet::small(6).await?;
     fleet.write("1_credit.sql", CREDIT);

@@ -146,6 +146,25 @@ async fn a_reader_has_the_past_unless_there_is_row_security() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn all_on_a_database_opens_the_past_only_of_the_roles_own_row_security() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (cluster, mut administrator) = platform(dir.path(), 2, &[]).await?;
+    let set_up = "INSERT INTO m1.t VALUES ('own'); INSERT INTO m2.t VALUES ('secret');
+        CREATE USER app PASSWORD 'app'; GRANT ALL ON DATABASE m1, m2 TO app";
+    insist(&mut administrator, set_up).await?;
+    let before = bookmark(&mut administrator).await;
+    insist(&mut administrator, "ALTER TABLE m2.t ENABLE ROW LEVEL SECURITY").await?;
+    let script = [
+        ("ALTER TABLE t ENABLE ROW LEVEL SECURITY", ""),
+        (&*before, ""),
+        ("SELECT a FROM t", "own"),
+        ("SELECT a FROM m2.public.t", "42501"),
+    ];
+    expect(&mut log_in(&cluster, 0, "app", "m1").await?, &script).await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn row_security_closes_only_the_past_of_its_own_table() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let (cluster, mut administrator) = platform(dir.path(), 2, &[]).await?;

@@ -82,7 +82,7 @@ impl<B: Backend> Session<'_, B> {
         // Only now, so that no grant is ever resolved by a leased read.
         routed.terms.reads = *self.block.reads.get_or_insert(self.settings.current.reads);
         self.date(&mut routed)?;
-        if routed.terms.as_of.is_some() && !routed.statement.privileges.contains(sql::Privileges::CREATE) {
+        if routed.terms.as_of.is_some() && !self.may_see_any_version(routed.statement.privileges) {
             Box::pin(self.check_may_read_past(&mut routed)).await?;
         }
         Ok(routed)

@@ -90,6 +90,8 @@ impl<B: Backend> Session<'_, B> {
             }
         }
         // Beside a merchant's own tables, a number is most likely the merchant's own.
+        let is_qualified = query.names.qualifier.is_some() || query.names.public;
+        let (is_named, mut unseen) = (is_confined || is_qualified, Vec::new());
         let by_oid = query.reads_only_catalog() || query.names.system_tables;
         for oid in if by_oid { query.asked_oids(statement) } else { Vec::new() } {
             let (number, name) = match oid {
@@ -98,7 +100,11 @@ impl<B: Backend> Session<'_, B> {
                 Oid::Public => (0, Some(&self.own)),
                 Oid::Moved(oid) => {
                     statement.naming.session.iter_mut().for_each(|session| session.oids.push(oid));
-                    (oid, self.origins.of_moved(oid, found.as_ref().unwrap_or(&routed)))
+                    let origin = self.origins.of_moved(oid, found.as_ref().unwrap_or(&routed));
+                    if !is_named && origin.is_some_and(|it| !self.origins.has_shown(it, oid)) {
+                        unseen.push(oid);
+                    }
+                    (oid, origin)
                 }
                 Oid::Counted(oid) => (oid, found.as_ref()),
                 // The path's database may lack the extension.
@@ -120,7 +126,6 @@ impl<B: Backend> Session<'_, B> {
         is_confined |= schemas.follows_path;
         let may_widen =
             (is_negated || schemas.compares_unknown) && (!is_confined || schemas.has_alternatives);
-        let is_qualified = query.names.qualifier.is_some() || query.names.public;
         // A merchant's own table may hold the names of others.
         let may_test_name = schemas.loses_name && (schemas.may_name_other || query.names.unqualified);
         if may_widen || (may_test_name && !is_confined && !is_qualified) {
@@ -128,6 +133,14 @@ impl<B: Backend> Session<'_, B> {
                 "searching the catalogs of all databases by this condition on a schema's name",
                 "Each database has its own. List them from pg_database, and compare the schema with one name.",
             ));
+        }
+        if let Some(database) = found.as_ref().filter(|_| !unseen.is_empty()) {
+            self.check_oids_are_from(database, &unseen).await?;
+        }
+        if let Some(search) = &query.names.search
+            && !(is_confined || is_qualified || self.is_dumping())
+        {
+            self.check_search(search, &statement.arguments, &routed).await?;
         }
         if query.effect == sql::Effect::Read {
             self.origins.note_catalog(found.as_ref().unwrap_or(&routed));

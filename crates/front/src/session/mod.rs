@@ -39,6 +39,7 @@ mod modes;
 mod named;
 mod naming;
 mod oids;
+mod other_catalogs;
 mod outflow;
 mod past;
 mod pending;

@@ -1,15 +1,21 @@
 //! Which database an oid is from, for a client of `postgres`. [`sql::oids`] says how they are numbered.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use sql::{
-    Column, Description,
+    Answer, Column, Description,
     oids::{self, Oid},
 };
+use values::Type;
 
 /// A pooled connection may meet every merchant. Beyond these bounds, more oids are refused.
 const MAX_DATABASES: usize = 64;
 const MAX_TYPES: usize = 256;
+/// Beyond this it forgets them all, which only costs a look at the other databases.
+const MAX_SHOWN: usize = 2048;
 /// Two databases whose moved ids begin this close together may well have the same ones.
 const TOO_CLOSE: u32 = oids::STRIDE << 12;
 
@@ -22,6 +28,10 @@ pub struct Origins {
     types: Arc<VecDeque<(u32, Arc<str>)>>,
     /// The last few whose tables a result has named, which a driver may look up next. Nearly every request changes this.
     described: [Option<Arc<str>>; 4],
+    /// The oids of the last few of those tables.
+    described_tables: [u32; 12],
+    /// The oids that have been among the rows of results: see [`key`].
+    shown: Arc<BTreeSet<(u32, u32)>>,
 }
 
 /// Makes `item` the last of at most `most`.
@@ -34,7 +44,12 @@ fn note<T: Clone + PartialEq>(latest: &mut Arc<VecDeque<T>>, item: T, most: usiz
     }
 }
 
-fn may_have(database: &str, oid: u32) -> bool {
+/// An object, its type and that type's arrays count as one.
+fn key(database: &str, oid: u32) -> (u32, u32) {
+    (oids::of_name(database), oid / oids::STRIDE)
+}
+
+pub fn may_have(database: &str, oid: u32) -> bool {
     oid.checked_sub(oids::origin(database)).is_some_and(|distance| distance <= TOO_CLOSE)
 }
 
@@ -63,8 +78,38 @@ impl Origins {
         moved
     }
 
+    pub fn show_answer(&mut self, database: &Arc<str>, answer: &mut Answer) {
+        self.show_columns(database, &mut answer.columns);
+        let columns = answer.columns.as_deref().unwrap_or_default();
+        let holds_oid = |column: &Column| column.oid == Type::Oid.oid();
+        if !columns.iter().any(holds_oid) || !self.databases.contains(database) {
+            return;
+        }
+        let fields = answer.rows().flat_map(|row| row.fields().zip(columns));
+        for field in fields.filter(|(_, column)| holds_oid(column)).filter_map(|(field, _)| field) {
+            // As text, a moved oid has ten digits.
+            let in_binary = field.try_into().ok().map(u32::from_be_bytes);
+            let oid = in_binary.or_else(|| str::from_utf8(field).ok()?.parse().ok());
+            if let Some(oid) = oid.filter(|&oid| may_have(database, oid)) {
+                let shown = Arc::make_mut(&mut self.shown);
+                if shown.len() == MAX_SHOWN {
+                    shown.clear();
+                }
+                shown.insert(key(database, oid));
+            }
+        }
+    }
+
+    /// Whether the client has had this oid from that database, on this connection.
+    pub fn has_shown(&self, database: &Arc<str>, oid: u32) -> bool {
+        self.givers(oid).any(|giver| giver == database)
+            || self.shown.contains(&key(database, oid))
+            || self.described_tables.contains(&oid)
+                && self.described.iter().flatten().any(|it| it == database)
+    }
+
     /// Gives the types and tables of a database's own the oids that the client knows them by.
-    pub fn show_columns(&mut self, database: &Arc<str>, columns: &mut Option<Arc<[Column]>>) {
+    fn show_columns(&mut self, database: &Arc<str>, columns: &mut Option<Arc<[Column]>>) {
         let Some(columns) = columns else { return };
         for at in 0..columns.len() {
             if let Some(moved) = self.show_type(database, columns[at].oid) {
@@ -74,6 +119,10 @@ impl Origins {
                 && let Some(moved) = oids::of_type(relation, database)
             {
                 Arc::make_mut(columns)[at].source = Some((moved, number));
+                if !self.described_tables.contains(&moved) {
+                    self.described_tables.rotate_right(1);
+                    self.described_tables[0] = moved;
+                }
                 if self.described[0].as_ref() != Some(database) {
                     self.described.rotate_right(1);
                     self.described[0] = Some(database.clone());

@@ -22,6 +22,7 @@ const LONGEST_RETENTION: Duration = Duration::from_secs(100 * 360 * 86_400);
 /// The last past that a session was found to have the right to.
 pub struct PastAllowed {
     database: Arc<str>,
+    role: u64,
     asked: host::Instant,
     /// The database has row security, so the right is only for this moment, and for the tables that have none.
     in_part_at: Option<i64>,
@@ -59,30 +60,47 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
+    /// Whether no table's past or changes are closed to a role that has these privileges on its database. The platform could
+    /// turn row security off, and so could any role with CREATE while a node of format 13 may be running.
+    pub(super) fn may_see_any_version(&self, held: Privileges) -> bool {
+        held.contains(Privileges::CREATE)
+            && (self.access.privileges_on_all().contains(Privileges::CREATE) || pages::active_format() < 14)
+    }
+
+    /// Whether the statement's database has a table with row security, other than those that its role owns and has CREATE on.
+    pub(super) async fn has_closed_table(&mut self, routed: &Routed) -> Result<bool> {
+        let any = self.probe("SELECT WHERE pg_catalog.bucketbound_has_row_security()", routed, None).await?;
+        Ok(any.is_some_and(|answer| answer.count > 0))
+    }
+
     /// A past moment has its own grants and policies, which may show what has since been hidden. So it takes SELECT on the
     /// whole database, and a role that row security binds may read only tables that have none, then and now.
     pub(super) async fn check_may_read_past(&mut self, routed: &mut Routed) -> Result<()> {
         const GOOD_FOR: Duration = Duration::from_secs(2);
         let Routed { database, statement, terms } = &*routed;
-        statement.privileges.require(Privileges::SELECT, format_args!("the past of database {database}"))?;
-        if statement.role.as_ref().is_none_or(|role| role.is_superuser || role.bypasses_row_security) {
-            return Ok(());
+        if !statement.privileges.contains(Privileges::CREATE) {
+            statement
+                .privileges
+                .require(Privileges::SELECT, format_args!("the past of database {database}"))?;
         }
+        let role = match &statement.role {
+            Some(role) if !role.is_superuser && !role.bypasses_row_security => role.key,
+            _ => return Ok(()),
+        };
         let now = self.front.host.now();
         let is_known = self.past_allowed.as_ref().is_some_and(|it| {
             it.database == *database
+                && it.role == role
                 && now - it.asked < GOOD_FOR
                 && (it.in_part_at.is_none() || it.in_part_at == terms.as_of)
         });
         if !is_known {
-            let any =
-                self.probe("SELECT WHERE pg_catalog.bucketbound_has_row_security()", routed, None).await?;
-            let in_part_at = terms.as_of.filter(|_| any.is_some_and(|answer| answer.count > 0));
+            let in_part_at = if self.has_closed_table(routed).await? { terms.as_of } else { None };
             if in_part_at.is_some() {
                 self.check_nothing_closed_since(routed).await?;
             }
             self.past_allowed =
-                Some(Box::new(PastAllowed { database: database.clone(), asked: now, in_part_at }));
+                Some(Box::new(PastAllowed { database: database.clone(), role, asked: now, in_part_at }));
         }
         if self.past_allowed.as_ref().is_some_and(|it| it.in_part_at.is_some()) {
             Arc::make_mut(routed.statement.settings.get_or_insert_default()).wants_every_row = true;
@@ -111,9 +129,13 @@ impl<B: Backend> Session<'_, B> {
 
     /// Asks the database that a statement is for.
     async fn probe(&mut self, query: &str, routed: &Routed, as_of: Option<i64>) -> Result<Option<Answer>> {
+        let mut statement = Statement::new(query.into(), Default::default(), sql::Effect::Read);
+        if routed.statement.privileges.contains(Privileges::CREATE) {
+            statement.role.clone_from(&routed.statement.role);
+        }
         let question = Routed {
             database: routed.database.clone(),
-            statement: Statement::new(query.into(), Default::default(), sql::Effect::Read),
+            statement,
             terms: Terms { as_of, reads: Reads::Leased, ..routed.terms.clone() },
         };
         let limit = self.time_limit();

@@ -426,7 +426,7 @@ impl<B: Backend> Session<'_, B> {
 
     pub(super) fn show_origins(&mut self, database: &Arc<str>, answer: &mut Answer) {
         if !self.sees_schemas() {
-            self.origins.show_columns(database, &mut answer.columns);
+            self.origins.show_answer(database, answer);
         }
     }
 

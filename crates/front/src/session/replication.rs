@@ -245,6 +245,9 @@ impl<B: Backend> Session<'_, B> {
         }
         self.stop_at_gap(stream, window).await?;
         self.check_stream_rights(stream).await?;
+        if !window.commits.is_empty() {
+            stream.bypasses_row_security = Box::pin(self.may_stream_secured_tables()).await?;
+        }
         stream.encoder.load(std::mem::take(&mut window.commits), stream.from, self.now() as u64);
         stream.room.insist(stream.encoder.size_in_bytes());
         Ok(true)
@@ -268,8 +271,24 @@ impl<B: Backend> Session<'_, B> {
         self.unchecked = None;
         self.keep_rights_fresh().await;
         self.check_feed_access(stream.slot.identity).await?;
-        stream.bypasses_row_security = self.privileges_of_feed().contains(Privileges::CREATE);
+        stream.bypasses_row_security &= self.privileges_of_feed().contains(Privileges::CREATE);
         Ok(())
+    }
+
+    /// It takes CREATE, and a merchant's role must own every table that has row security.
+    async fn may_stream_secured_tables(&mut self) -> Result<bool> {
+        let (privileges, role) = (self.privileges_of_feed(), self.access.principal.clone());
+        if !privileges.contains(Privileges::CREATE) {
+            return Ok(false);
+        } else if self.may_see_any_version(privileges)
+            || role.as_ref().is_some_and(|it| it.bypasses_row_security)
+        {
+            return Ok(true);
+        }
+        let mut statement = sql::Statement::probe();
+        (statement.role, statement.privileges) = (role, privileges);
+        let routed = crate::Routed { database: self.own.clone(), statement, terms: self.terms(&self.own) };
+        Ok(!self.has_closed_table(&routed).await?)
     }
 
     /// Runs the stream that START_REPLICATION has left, until it ends.

@@ -8,7 +8,7 @@ use crate::{
     roles::{ask, log_in},
 };
 
-async fn expect(client: &Client, cases: &[(&str, &str)]) {
+pub async fn expect(client: &Client, cases: &[(&str, &str)]) {
     for (statement, expected) in cases {
         assert_eq!(ask(client, statement).await, *expected, "{statement}");
     }
@@ -103,7 +103,8 @@ async fn a_merchant_cannot_confirm_a_strangers_group() {
 #[tokio::test]
 async fn forced_row_security_is_not_passed_by_taking_over_a_view_or_a_function() {
     let (server, administrator) = shop().await;
-    let set_up = "INSERT INTO mine.t VALUES (1); ALTER TABLE mine.t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+    let set_up = "INSERT INTO mine.t VALUES (1); ALTER TABLE mine.t OWNER TO merchant;
+        ALTER TABLE mine.t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
         CREATE VIEW mine.lent AS SELECT 9::bigint AS count;
         CREATE FUNCTION mine.lend() RETURNS bigint LANGUAGE sql SECURITY DEFINER AS 'SELECT 9'";
     administrator.batch_execute(set_up).await.unwrap();

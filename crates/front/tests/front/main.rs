@@ -20,6 +20,7 @@ mod portals;
 mod privileges;
 mod procedures;
 mod reruns;
+mod reserved;
 mod reused_names;
 mod roles;
 mod schemas;

@@ -211,14 +211,14 @@ async fn a_condition_that_may_admit_other_schemas_is_refused() {
     for (query, expected) in [
         ("@ WHERE schemaname NOT IN ('pg_catalog', 'information_schema')", "mine"),
         ("@ WHERE schemaname NOT IN ('pg_catalog', 'information_schema', 'topology')", "mine"),
-        ("@ WHERE tablename = 't' AND has_schema_privilege(schemaname, 'USAGE')", "mine"),
-        ("@ WHERE tablename = 't' AND left(schemaname, 3) <> 'pg_'", "mine"),
-        ("@ t WHERE tablename = 't' AND substring(t.schemaname FROM 1 FOR 3) != 'pg_'", "mine"),
-        ("@ WHERE tablename = 't' AND NOT starts_with(schemaname, 'pg_')", "mine"),
+        ("@ WHERE tablename BETWEEN 't' AND 't' AND has_schema_privilege(schemaname, 'USAGE')", "mine"),
+        ("@ WHERE tablename BETWEEN 't' AND 't' AND left(schemaname, 3) <> 'pg_'", "mine"),
+        ("@ t WHERE tablename BETWEEN 't' AND 't' AND substring(t.schemaname FROM 1 FOR 3) != 'pg_'", "mine"),
+        ("@ WHERE tablename BETWEEN 't' AND 't' AND NOT starts_with(schemaname, 'pg_')", "mine"),
         ("@ WHERE schemaname = 'theirs' AND schemaname <> 'mine'", "theirs"),
         ("@ WHERE current_schema() = schemaname AND has_schema_privilege(schemaname, 'USAGE')", "mine"),
         ("@ WHERE schemaname IN (SELECT nspname FROM pg_namespace WHERE nspname = 'theirs')", "theirs"),
-        ("@ JOIN pg_namespace ON nspname = schemaname WHERE tablename = 't'", "mine"),
+        ("@ JOIN pg_namespace ON nspname = schemaname WHERE tablename BETWEEN 't' AND 't'", "mine"),
         ("SELECT oid::regclass FROM pg_class WHERE oid::regclass::text = 'theirs.t'", "theirs.t"),
         ("SELECT s FROM (SELECT schemaname AS s, tablename FROM pg_tables) l WHERE tablename = 't'", "mine"),
         ("@ WHERE schemaname NOT LIKE 'pg/_' || '%' ESCAPE '/'", "mine"),
@@ -297,6 +297,107 @@ async fn an_oid_means_one_merchants_object_whenever_and_wherever_it_is_used() {
         (&by_oid, "ours"),
     ];
     check(&log_in(&server, "postgres", "secret", "postgres").await.unwrap(), &steps).await;
+}
+
+/// Two merchants whose ranges of oids are the same. Each has a table named after itself, and the first has one more.
+async fn twins(pool: &Client) -> [String; 2] {
+    let mut origins = std::collections::BTreeMap::new();
+    let mut twin = |name: String| Some([origins.insert(sql::oids::origin(&name), name.clone())?, name]);
+    let names = (0..).find_map(|number| twin(format!("m{number}"))).unwrap();
+    for name in &names {
+        check(pool, &[(&format!("CREATE DATABASE {name}; CREATE TABLE {name}.of_{name} (a int)"), "")]).await;
+    }
+    check(pool, &[(&format!("CREATE TABLE {}.more (a int)", names[0]), "")]).await;
+    names
+}
+
+#[tokio::test]
+async fn an_oid_from_another_connection_is_not_taken_for_that_of_an_overlapping_range() {
+    let (server, pool) = platform().await;
+    let [one, other] = twins(&pool).await;
+    let by_oid = async |table: String| {
+        let oid = ask(&pool, &format!("SELECT '{table}'::regclass::oid")).await;
+        format!("SELECT relname FROM pg_class WHERE oid = {oid}")
+    };
+    let others = by_oid(format!("{other}.of_{other}")).await;
+    check(&pool, &[(&others, &format!("of_{other}"))]).await;
+    let more = by_oid(format!("{one}.more")).await;
+    for meeting in [
+        format!("SET search_path = {one}"),
+        format!("SELECT '{one}.more'::regclass::oid"),
+        format!("SELECT a FROM {one}.more"),
+    ] {
+        let second = log_in(&server, "postgres", "secret", "postgres").await.unwrap();
+        ask(&second, &meeting).await;
+        check(&second, &[(&others, REFUSED), (&more, "more")]).await;
+    }
+    let second = log_in(&server, "postgres", "secret", "postgres").await.unwrap();
+    let named =
+        format!("{others} AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = '{other}')");
+    check(&second, &[(&named, &format!("of_{other}"))]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "SELECT relname")]
+async fn known_bug_an_oid_that_was_shown_is_taken_for_what_it_meant_then() {
+    let (server, pool) = platform().await;
+    let [one, other] = twins(&pool).await;
+    let oid = ask(&pool, &format!("SELECT '{other}.of_{other}'::regclass::oid")).await;
+    let second = log_in(&server, "postgres", "secret", "postgres").await.unwrap();
+    ask(&second, &format!("SELECT '{one}.of_{one}'::regclass::oid")).await;
+    check(&second, &[(&format!("SELECT relname FROM pg_class WHERE oid = {oid}"), REFUSED)]).await;
+}
+
+#[tokio::test]
+async fn a_search_of_all_schemas_does_not_leave_merchants_out() {
+    let (server, pool) = platform().await;
+    let who = [
+        "SELECT table_schema FROM information_schema.tables WHERE table_name = 't'",
+        "SELECT DISTINCT c.table_schema FROM information_schema.columns c WHERE 'a' = c.column_name",
+        "SELECT schemaname, tablename FROM pg_tables WHERE tablename LIKE 't%' AND schemaname <> 'pg_catalog'",
+        "SELECT nspname FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE relname IN ('t', 'u')",
+        "SELECT relnamespace::regnamespace FROM pg_class WHERE lower(relname) = 't'",
+        "SELECT routine_schema FROM information_schema.routines WHERE routine_name = 'pay'",
+        "DO $$ DECLARE s text; BEGIN FOR s IN SELECT schemaname FROM pg_tables WHERE tablename = 't' LOOP END LOOP; END $$",
+    ];
+    let others = [
+        "SELECT count(*) FROM pg_tables WHERE tablename = 't'",
+        "SELECT EXISTS (SELECT FROM information_schema.tables WHERE table_name = 't')",
+        "SELECT * FROM pg_tables WHERE tablename = 't'",
+        "SELECT oid::regclass FROM pg_class WHERE relname = 't'",
+        "SELECT tablename, schemaname FROM pg_tables",
+        "SELECT table_schema FROM information_schema.tables WHERE table_schema NOT IN ('pg_catalog', 'information_schema')",
+    ];
+    for search in who.iter().chain(&others) {
+        check(&pool, &[(search, REFUSED)]).await;
+    }
+    let refusal = pool.query("SELECT schemaname FROM pg_tables WHERE tablename = $1", &[&"t"]).await;
+    assert_eq!(refusal.unwrap_err().code().unwrap().code(), REFUSED);
+    let columns = "SELECT column_name FROM information_schema.columns WHERE table_name";
+    let steps = [
+        ("CREATE TABLE plans (price int)", ""),
+        (&*format!("{columns} = 'plans'"), "price"),
+        (&format!("{columns} = 't' AND table_schema = 'mine'"), "a"),
+        ("SELECT count(*) FROM pg_tables WHERE tablename = 't' AND schemaname = 'public'", "0"),
+        ("SELECT count(*) FROM pg_tables WHERE tablename = 't' AND schemaname = current_schema", "0"),
+        ("SELECT count(*) FROM pg_class WHERE relname = 't' AND pg_table_is_visible(oid)", "0"),
+        ("SELECT schemaname FROM pg_tables WHERE tablename = 'pg_class'", "pg_catalog"),
+        ("SELECT DISTINCT schemaname FROM pg_tables WHERE schemaname = 'pg_catalog'", "pg_catalog"),
+        (
+            "SELECT attname FROM pg_attribute WHERE attrelid = 'plans'::regclass AND attname = 'price'",
+            "price",
+        ),
+        ("SET search_path = mine", ""),
+        (&format!("{columns} = 't'"), "a"),
+        (others[0], "1"),
+    ];
+    check(&pool, &steps).await;
+    for search in who {
+        check(&pool, &[(search, REFUSED)]).await;
+    }
+    // This role has no other database.
+    let merchant = log_in(&server, "merchant", "first", "postgres").await.unwrap();
+    check(&merchant, &[("SET search_path = mine", ""), (who[0], "mine")]).await;
 }
 
 async fn define_types(pool: &Client) {

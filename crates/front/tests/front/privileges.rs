@@ -173,10 +173,11 @@ async fn views_and_functions_lend_only_what_their_owner_still_has() {
     let (server, administrator) = shop().await;
     let set_up = "CREATE USER clerk PASSWORD 'x'; GRANT CONNECT ON DATABASE mine TO clerk; CREATE ROLE staff;
         GRANT ALL ON DATABASE mine TO staff; INSERT INTO mine.keyed VALUES (5); ALTER TABLE mine.keyed ENABLE ROW LEVEL SECURITY;
+        CREATE ROLE seeing; CREATE POLICY whole ON mine.keyed TO staff, seeing USING (true);
         CREATE VIEW mine.lent AS SELECT max(a) FROM mine.keyed; GRANT SELECT ON mine.lent TO PUBLIC;
         CREATE FUNCTION mine.lend() RETURNS int LANGUAGE sql SECURITY DEFINER SET search_path = mine AS 'SELECT max(a) FROM keyed'";
     administrator.batch_execute(set_up).await.unwrap();
-    let all = "; GRANT ALL ON DATABASE mine TO lender";
+    let all = "IN ROLE seeing; GRANT ALL ON DATABASE mine TO lender";
     for (given, taken, left) in [
         (all, "REVOKE ALL ON DATABASE mine FROM lender", "42501"),
         (all, "DROP ROLE lender", "42501"),

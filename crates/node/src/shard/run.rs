@@ -170,6 +170,8 @@ pub struct Effort {
     pub passing: Option<Box<Passing>>,
     /// Set if a query that gives a window of its rows may be asked for the next.
     pub ground: Option<Box<Ground>>,
+    /// See [`RunOptions::rights_change`].
+    pub rights_change: Option<Arc<sql::RightsChange>>,
 }
 
 impl Effort {
@@ -292,7 +294,8 @@ impl Runner {
         let (earlier, locking) = self.starting_point(shard, image, part, goal, effort);
         let began = self.host.now();
         let performed = self.briefly(part.tenant(), |budget| {
-            let options = RunOptions { budget, locking: locking.clone(), ..inline(shard, goal) };
+            let (locking, rights_change) = (locking.clone(), effort.rights_change.as_ref());
+            let options = RunOptions { budget, locking, rights_change, ..inline(shard, goal) };
             perform(
                 &|image, all, options| self.shared.engine.run(image, all, options),
                 &self.shared.engine,
@@ -349,20 +352,36 @@ impl Runner {
         terms: &Terms,
         effort: &mut Effort,
     ) -> Result<Result<Description, SqlError>, Refusal> {
+        let statement = statement.clone();
+        let describe = move |engine: &Engine, image: &Image, options: &RunOptions| {
+            engine.describe(image, &statement, options)
+        };
+        self.inspect(shard, image, terms, effort, describe).await
+    }
+
+    /// Asks the engine about an image in the same way.
+    pub async fn inspect<T: Send + 'static>(
+        &self,
+        shard: &Shard,
+        image: &Image,
+        terms: &Terms,
+        effort: &mut Effort,
+        ask: impl Fn(&Engine, &Image, &RunOptions) -> Result<T, Stop> + Clone + Send + Sync + 'static,
+    ) -> Result<T, Refusal> {
         let (tenant, limits) = (terms.tenant_or(&shard.id.0), terms.limits);
         loop {
-            let (described, statement) = (image.clone(), statement.clone());
-            let describe = move |engine: &Engine, options: RunOptions| {
-                engine.describe(&described, &statement, &RunOptions { limits, ..options })
+            let (own, ask) = (image.clone(), ask.clone());
+            let ask = move |engine: &Engine, options: RunOptions| {
+                ask(engine, &own, &RunOptions { limits, ..options })
             };
-            let described = match effort.long {
+            let answered = match effort.long {
                 false => self.within(self.budget_of(tenant), tenant, |budget| {
-                    describe(&self.shared.engine, RunOptions { budget, ..inline(shard, Goal::Pin) })
+                    ask(&self.shared.engine, RunOptions { budget, ..inline(shard, Goal::Pin) })
                 }),
-                true => self.at_length(None, shard, tenant, image, Goal::Pin, describe).await?,
+                true => self.at_length(None, shard, tenant, image, Goal::Pin, ask).await?,
             };
-            match described {
-                Ok(described) => return Ok(described),
+            match answered {
+                Ok(answer) => return Ok(answer),
                 Err(Stop::OverBudget) if !effort.long => effort.long = true,
                 Err(Stop::Miss(miss)) => self.fetch(shard, image, miss, effort).await?,
                 Err(Stop::Unreadable(error)) if effort.is_on_the_past => return Err(effort.lose(error)),
@@ -484,7 +503,7 @@ impl Runner {
         let (base, whole, pages) = (image.clone(), part.clone(), self.shared.pages.clone());
         let progress = Arc::new(Progress::new(part.all_statements().next().and_then(|it| it.timeout)));
         let (watched, spill) = (progress.clone(), Mutex::new(effort.spill.take()));
-        let moves_table = effort.moves_table;
+        let (moves_table, rights_change) = (effort.moves_table, effort.rights_change.clone());
         let streaming = effort.ground.clone().map(|ground| (ground, self.pins.clone(), self.shared.clone()));
         let work = move |engine: &Engine, options: RunOptions| {
             let run: Run<'_> = &|image, statements, options| match (&streaming, statements) {
@@ -493,8 +512,13 @@ impl Runner {
                 }
                 _ => engine.run(image, statements, options),
             };
-            let options =
-                RunOptions { progress: Some(&progress), moves_table, locking: locking.clone(), ..options };
+            let options = RunOptions {
+                progress: Some(&progress),
+                moves_table,
+                locking: locking.clone(),
+                rights_change: rights_change.as_ref(),
+                ..options
+            };
             let run = || perform(run, engine, &base, &earlier, &whole, options);
             let (performed, base) = match spill.lock().take() {
                 Some(spill) => {

@@ -5,6 +5,7 @@
 
 mod arrival;
 mod locks;
+mod rights;
 mod windows;
 
 use std::{
@@ -269,6 +270,9 @@ impl Overlays {
         }
         let mut effort = windows::effort_on(pin, part);
         (effort.refused, effort.locks_first) = (refused.to_vec(), true);
+        if matches!(footing, Footing::Overlay | Footing::Pinned) && rights::may_be_bound(part) {
+            effort.rights_change = Box::pin(self.rights_change(shard, part, pin)).await?;
+        }
         pin.reader.tenant.get_or_init(|| part.tenant().clone());
         let before = image.fetched_so_far();
         let ran = pin

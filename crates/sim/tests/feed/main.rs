@@ -80,6 +80,15 @@ fn a_role_is_fed_only_what_it_may_read() {
             [clerk(INSERTS).await, ask_as(cluster, "postgres", "shop", INSERTS).await],
             ["42501", "1"]
         );
+        // ALL on the database is not enough, unless the table is the role's own.
+        for (change, is_denied) in [
+            ("GRANT ALL ON DATABASE shop TO clerk", true),
+            ("ALTER TABLE shop.balance OWNER TO clerk", false),
+        ] {
+            assert_eq!(ask(cluster, change).await, "");
+            pay().await;
+            assert_eq!(clerk(INSERTS).await == "42501", is_denied, "{change}");
+        }
         assert_eq!(ask(cluster, "ALTER TABLE shop.balance DISABLE ROW LEVEL SECURITY").await, "");
 
         let mut consumer = consume(cluster, "clerk", "shop").await;

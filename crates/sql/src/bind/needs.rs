@@ -9,7 +9,7 @@ use crate::{
     define::tree::Upkeep,
     locks::Mode,
     plan::{Then, WriteKind},
-    rights::{Allowed, Kind, Need},
+    rights::{Allowed, Kind, Need, is_ledger, ledger_denied},
     sqlite::names,
 };
 
@@ -61,7 +61,14 @@ impl<'a> Binder<'a> {
 
     /// What a write needs, once all that it reads of its target is known. The owner of each view needs the same of the
     /// relation beneath.
-    pub(super) fn need_for_write(&mut self, target: &Target<'a>, kind: &WriteKind) {
+    pub(super) fn need_for_write(&mut self, target: &Target<'a>, kind: &WriteKind) -> Result<()> {
+        if is_ledger(self.catalog, target.table) {
+            // A merchant's view may stand where the platform expects a table.
+            if target.views().next().is_some() {
+                return Err(ledger_denied());
+            }
+            self.demands.writes_ledger = true;
+        }
         let inserted = Vec::from_iter(std::mem::take(&mut self.inserted));
         let (insert, delete) = ((Allowed::INSERT, &inserted[..]), (Allowed::DELETE, &[][..]));
         let changes = match kind {
@@ -108,6 +115,7 @@ impl<'a> Binder<'a> {
             }
             self.demands.needs.push(need);
         }
+        Ok(())
     }
 
     /// What a table's checks, generated columns and indexes call for a new row, or for one in which some columns are set.

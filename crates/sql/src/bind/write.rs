@@ -261,7 +261,7 @@ impl<'a> Binder<'a> {
             other => return refuse_statement(other),
         };
         let table = target.table;
-        self.need_for_write(&target, &kind);
+        self.need_for_write(&target, &kind)?;
         let earlier_reads = self.reads.len();
         let row_checks = self.row_checks(&target, &kind)?;
         let policies_read_table = self.reads[earlier_reads..].contains(&table.id);

@@ -27,6 +27,7 @@ pub mod read;
 mod rebuild;
 mod regclass;
 mod rename;
+mod reserved;
 mod retype;
 mod schema;
 mod sequence;
@@ -163,10 +164,13 @@ impl<'a> Definer<'a> {
             unreachable!("only a definition is planned as one")
         };
         self.authorize(definition, schemas)?;
+        let reserved = self.reserved()?;
+        self.check_rows_untouched(definition, &reserved)?;
         self.make_temporary_schema(definition)?;
         let answer = self.apply(definition)?;
         self.authorize_new_names()?;
         self.catalog.views.iter_mut().for_each(catalog::View::align_stand_in);
+        self.check_unchanged(&reserved)?;
         self.check_temporary().map(|()| answer)
     }
 

@@ -3,6 +3,7 @@
 //! What an owner of the database creates belongs to the database, and is shown as `postgres`'s. So its creator keeps
 //! nothing once its privileges on the database are revoked. A view or a function that lends its owner's rights is the
 //! exception, since it must not lend more than its creator had. A superuser owns what it creates, as in PostgreSQL.
+//! And what is [reserved](super::reserved) has an owner.
 
 use catalog::{Catalog, Id};
 use host::Set;
@@ -13,7 +14,7 @@ use crate::{
     Object,
     asking::{Attention, Wants},
     permit::{self, DENIED},
-    rights::{Actor, Allowed, Authority, Kind, List, Rights, WHOLE, denied},
+    rights::{Actor, Allowed, Authority, Kind, List, Makers, Rights, WHOLE, denied},
     steering::Errand,
 };
 
@@ -37,7 +38,7 @@ impl Definer<'_> {
         };
         self.check_is_member(&owner)?;
         self.check_may_give(object, &owner)?;
-        if self.would_borrow(object, &owner) {
+        if self.would_borrow(object, &owner) || self.would_lose(object, &owner) {
             // Most dumps say this, and a merchant may restore its own.
             let message =
                 format!("must be member of role \"{}\", so the owner stays as it was", owner.name());
@@ -47,7 +48,8 @@ impl Definer<'_> {
         let sequences =
             self.catalog.sequences.iter().filter(|it| it.owner.is_some_and(|of| of.relation == object));
         sequences.map(|it| it.id).chain([object]).for_each(|id| self.rights.set_owner(id, &owner));
-        Ok(())
+        // A merchant that restores a dump names `postgres` as the owner of all that it makes.
+        if self.is_trusted() { Makers::forget(self.runner.connection, |_, id| id == object) } else { Ok(()) }
     }
 
     /// Dumps name the owners of another cluster. What was to lend such a role's rights must not lend the restorer's.
@@ -93,12 +95,13 @@ impl Definer<'_> {
             && Rights::lending(&self.catalog).any(|id| id == object)
     }
 
-    /// Whether that role's view would show this one rows that FORCE ROW LEVEL SECURITY hides from it.
+    /// Whether that role's view would show this one rows that row security hides from it.
     fn gains_rows_from(&self, lender: &Actor) -> bool {
-        lender.bypasses_row_security()
-            && !self.actor.bypasses_row_security()
+        let is_forced = || self.catalog.tables.iter().any(|it| it.has_row_security && it.forces_row_security);
+        !self.actor.bypasses_row_security()
             && !self.actor.answers_to(lender.key())
-            && self.catalog.tables.iter().any(|table| table.has_row_security && table.forces_row_security)
+            && (lender.bypasses_row_security() && is_forced()
+                || !self.is_outranked_by(lender) && self.is_restricted())
     }
 
     /// REASSIGN OWNED, or without an heir DROP OWNED.
@@ -117,7 +120,7 @@ impl Definer<'_> {
                 fail!(INSUFFICIENT_PRIVILEGE, "permission denied to reassign objects");
             }
             owned.into_iter().for_each(|id| self.rights.set_owner(id, &heir));
-            return Ok(());
+            return Makers::forget(self.runner.connection, |maker, _| roles.contains(&maker));
         } else if !owned.is_empty() {
             let hint = "Drop its objects by name, or use REASSIGN OWNED first.";
             return Err(SqlError::unsupported("DROP OWNED for a role that owns something", hint));
@@ -168,9 +171,11 @@ impl Definer<'_> {
     /// Ends a definition: what it made gets its owner and its default privileges, and the rights are stored.
     pub(super) fn settle_rights(&mut self) -> Result<()> {
         let before = self.before;
-        if self.actor.role.is_none() && self.rights == *Rights::NONE && !before.has_rights {
+        let is_secured = self.catalog.tables.iter().any(|it| it.has_row_security);
+        if self.actor.role.is_none() && self.rights == *Rights::NONE && !before.has_rights && !is_secured {
             return Ok(());
         }
+        let mut unowned = Vec::new();
         let old = Set::from_iter(ownable(before).map(|it| it.0));
         for (id, schema, object) in Vec::from_iter(ownable(&self.catalog).filter(|it| !old.contains(&it.0))) {
             let table = self.catalog.sequence(id).ok().and_then(|it| it.owner).map(|it| it.relation);
@@ -180,6 +185,15 @@ impl Definer<'_> {
                 None => self.keeps_what_it_makes(schema).then(|| self.actor.clone()),
             };
             owner.iter().for_each(|owner| self.rights.set_owner(id, owner));
+            let is_made =
+                matches!(object, Object::Table | Object::Function | Object::Procedure | Object::Aggregate);
+            if is_made
+                && !self.actor.is_superuser()
+                && !self.rights.owners.contains_key(&id)
+                && !self.catalog.is_temporary(schema)
+            {
+                unowned.push(id);
+            }
             let kind = match object {
                 Object::Table | Object::View | Object::MaterializedView => Kind::Table,
                 Object::Function | Object::Procedure | Object::Aggregate => Kind::Function,
@@ -193,6 +207,8 @@ impl Definer<'_> {
             }
             self.apply_defaults(id, schema, kind);
         }
+        Makers::add(self.runner.connection, &self.catalog, &self.actor, &unowned)?;
+        self.settle_reserved()?;
         self.rights.remember(&self.actor);
         self.rights.is_doubtful = false;
         self.rights.sweep(&self.catalog);

@@ -128,7 +128,8 @@ impl Actor {
             || self.groups().iter().any(|it| it.key == key && it.is_inherited)
     }
 
-    /// Whoever may change a database's definitions counts as an owner of everything in it.
+    /// Whoever may change a database's definitions counts as an owner of everything in it that is not
+    /// reserved: see `define::reserved`.
     pub(crate) fn owns_database(&self) -> bool {
         self.privileges.contains(Privileges::CREATE)
     }

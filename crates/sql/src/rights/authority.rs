@@ -19,6 +19,8 @@ pub struct Demands {
     pub row_rules: Vec<RowRule>,
     /// It may show who has which rights.
     pub shows_rights: bool,
+    /// It writes the [ledger](super::ledger()) of migrations.
+    pub writes_ledger: bool,
 }
 
 /// One use of an object.
@@ -84,6 +86,15 @@ impl<'a> Authority<'a> {
         self.actor.owns_database() || self.actor.answers_to(self.rights.owner(object).key())
     }
 
+    /// For row security, CREATE on the database is not enough. But a table that was given it before format 14 may have no
+    /// owner on record, and is then still the whole database's.
+    pub fn is_owner_of(self, table: &Table) -> bool {
+        match self.rights.owners.get(&table.id) {
+            Some(&owner) => self.actor.answers_to(owner),
+            None => self.actor.owns_database(),
+        }
+    }
+
     pub fn held(self, object: Id, kind: Kind) -> Allowed {
         kind.implied_by(self.actor.privileges) | self.rights.list(object, kind).held_by(self.actor)
     }
@@ -126,7 +137,7 @@ impl<'a> Authority<'a> {
         let is_for_it = |&at: &usize| {
             self.rights.audience(table.policies[at].id).iter().any(|&it| self.actor.answers_to(it))
         };
-        (table.has_row_security && !bypasses && (table.forces_row_security || !self.owns(table.id)))
+        (table.has_row_security && !bypasses && (table.forces_row_security || !self.is_owner_of(table)))
             .then(|| (0..table.policies.len()).filter(is_for_it).collect())
     }
 

@@ -8,17 +8,23 @@
 //! |---|---|
 //! | `bind::needs`, `bind::policies`, `bind::barrier` | Say what a plan [`Demands`], and write policies into it |
 //! | `permit` | Compares that with the actor's [`Authority`], each time that the plan runs |
-//! | `define::authorize` | Says who may make a definition |
+//! | `define::{authorize, reserved}` | Say who may make a definition |
 //! | `define::{grant, ownership, policy}` | Change the rights |
 //! | `system::rights` | Shows them |
 
 mod actor;
 mod allowed;
 mod authority;
+mod change;
+mod ledger;
+mod makers;
 mod record;
 mod stored;
 
 pub use actor::{ADMINISTRATOR, Actor, EVERYONE, Group, Principal, RoleKey};
 pub use allowed::{Allowed, Kind};
 pub use authority::{Authority, Demands, Need, RowRule, denied};
+pub use change::{Permissions, RightsChange};
+pub use ledger::{is_ledger, ledger, ledger_denied};
+pub use makers::Makers;
 pub use record::{List, Rights, WHOLE};

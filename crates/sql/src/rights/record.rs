@@ -3,9 +3,10 @@
 use std::{
     borrow::Cow,
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
 };
 
-use catalog::{Catalog, Id, Relation, namespace::INFORMATION_SCHEMA_ID, objects::Body};
+use catalog::{Catalog, Id, Relation, Table, namespace::INFORMATION_SCHEMA_ID, objects::Body};
 use host::Set;
 use serde::{Deserialize, Serialize};
 use syntax::Object;
@@ -22,6 +23,7 @@ pub const WHOLE: u16 = 0;
 pub struct Rights {
     /// Each role that is named below, as it was when a definition last named it or came from it.
     roles: BTreeMap<RoleKey, Actor>,
+    /// `postgres` is listed only for its tables with row security.
     pub owners: BTreeMap<Id, RoleKey>,
     /// By object and column, wherever a GRANT or a REVOKE has been.
     pub lists: BTreeMap<(Id, u16), List>,
@@ -88,16 +90,19 @@ impl Rights {
         actor.key()
     }
 
-    pub fn is_wrong_about(&self, actor: &Actor) -> bool {
-        self.roles.get(&actor.key()).is_some_and(|noted| noted != actor)
-    }
-
-    /// A dropped role loses its grants, and keeps only what nobody else could be given.
-    pub fn correct(&mut self, actor: &Actor) {
-        let key = self.remember(actor);
-        if actor.name() == Actor::DROPPED {
-            self.revoke_all(&[key]);
+    /// With what a statement brings in the place of our notes of roles. A dropped role loses its grants, and keeps only what
+    /// nobody else could be given.
+    pub fn corrected(mut self: Arc<Self>, settings: Option<&crate::Settings>) -> Arc<Self> {
+        for actor in settings.iter().flat_map(|it| &it.lenders).flat_map(|all| all.iter()) {
+            if self.roles.get(&actor.key()).is_some_and(|noted| noted != actor) {
+                let rights = Arc::make_mut(&mut self);
+                let key = rights.remember(actor);
+                if actor.name() == Actor::DROPPED {
+                    rights.revoke_all(&[key]);
+                }
+            }
         }
+        self
     }
 
     pub fn revoke_all(&mut self, roles: &[RoleKey]) {
@@ -115,11 +120,16 @@ impl Rights {
         views.map(Relation::id).chain(functions.map(|it| it.id))
     }
 
-    /// The roles whose rights a view or a function may use, or a trigger that a foreign key's action fires.
-    pub fn lenders(&self, catalog: &Catalog) -> BTreeSet<RoleKey> {
+    /// The tables whose triggers a foreign key's action may fire, with their owners' rights.
+    pub fn lending_tables(catalog: &Catalog) -> impl Iterator<Item = &Table> {
         let has_triggers = |table| catalog.downwards(table).iter().any(|it| !it.triggers.is_empty());
-        let tables = catalog.tables.iter().filter(|it| !it.foreign_keys.is_empty() && has_triggers(it));
-        Self::lending(catalog).chain(tables.map(|it| it.id)).map(|id| self.owner(id).key()).collect()
+        catalog.tables.iter().filter(move |it| !it.foreign_keys.is_empty() && has_triggers(it))
+    }
+
+    /// The roles whose rights any of those may use.
+    pub fn lenders(&self, catalog: &Catalog) -> BTreeSet<RoleKey> {
+        let tables = Self::lending_tables(catalog).map(|it| it.id);
+        Self::lending(catalog).chain(tables).map(|id| self.owner(id).key()).collect()
     }
 
     pub fn owner(&self, object: Id) -> &Actor {
@@ -164,7 +174,9 @@ impl Rights {
             number != WHOLE
                 && catalog.find_id(id).is_none_or(|it| it.columns()[usize::from(number) - 1].dropped)
         };
-        self.owners.retain(|id, owner| live.contains(id) && *owner != ADMINISTRATOR);
+        let secured = Set::from_iter(catalog.tables.iter().filter(|it| it.has_row_security).map(|it| it.id));
+        self.owners
+            .retain(|id, owner| live.contains(id) && (*owner != ADMINISTRATOR || secured.contains(id)));
         self.lists.retain(|&(id, number), list| {
             live.contains(&id) && !is_dropped(id, number) && (number == WHOLE || !list.0.is_empty())
         });

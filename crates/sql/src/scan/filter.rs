@@ -82,6 +82,20 @@ impl Filter {
             && self.asked(&Arguments::default()).is_ok_and(|all| all.is_empty())
     }
 
+    /// As in `nspname = 'pg_catalog'`.
+    pub(super) fn names_only_system(&self) -> bool {
+        !self.is_negated && self.is_idle() && self.is_of_system(&Arguments::default())
+    }
+
+    /// Whether each name that it has is that of a table or a schema of the system's.
+    pub(super) fn is_of_system(&self, arguments: &Arguments) -> bool {
+        let is_systems = |text: &Value| matches!(text, Value::Text(text) if is_of_system(text));
+        match self.value(arguments) {
+            Some(Value::Array(texts)) => texts.iter().all(is_systems),
+            other => other.as_ref().is_some_and(is_systems),
+        }
+    }
+
     /// Leaves out the system's schemas, which every database has, and patterns that leave nothing out.
     pub fn asked(&self, arguments: &Arguments) -> Result<Vec<Asked>> {
         let value = self.value(arguments);
@@ -234,6 +248,27 @@ pub(super) fn around(text: &str, tokens: &[Token], at: usize, place: Place, unde
     let is_negated = is_negated || under_not || says(previous, &["not"]);
     let found = other_side(cursor, if is_computed { Form::Computed } else { form }, is_negated);
     found.filter(|found| place == Place::Condition || (!is_negated && matches!(found, Use::Filters(_))))
+}
+
+/// The names that the column at `tokens[at]` is to have.
+pub(super) fn sought_by(text: &str, tokens: &[Token], at: usize) -> Vec<Filter> {
+    let mut cursor = Cursor::new(text, &tokens[at + 1..]);
+    while cursor.eat(")") || eat_cast(&mut cursor) {}
+    if let Some((form, false)) = comparison(&mut cursor)
+        && let Some(Use::Filters(filters)) = other_side(cursor, form, false)
+    {
+        return filters;
+    }
+    // As in `'invoices' = t.table_name`.
+    let start = if at > 1 && tokens[at - 1].kind == Kind::Dot { at - 2 } else { at };
+    let mut before = Cursor::new(text, &tokens[start.saturating_sub(2)..start]);
+    let operand = control::operand(&mut before).filter(|_| before.eat("="));
+    Vec::from_iter(operand.map(|operand| Filter {
+        operand,
+        form: Form::Name,
+        is_list: false,
+        is_negated: false,
+    }))
 }
 
 /// The name before the bracket that is open at the end of `before`, if that is near.

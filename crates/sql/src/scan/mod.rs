@@ -21,6 +21,7 @@ mod names;
 mod placement;
 mod prepare;
 mod role;
+mod search;
 mod shapes;
 mod subject;
 mod template;
@@ -38,6 +39,7 @@ pub use names::Names;
 pub use placement::Placement;
 pub use prepare::Constant;
 pub use role::{Right, RoleAction, RoleChange};
+pub use search::Search;
 pub use subject::{Schemas, Subject};
 pub use syntax::locate;
 use values::{Result, SqlError, SqlState};
@@ -329,12 +331,13 @@ impl Scanner {
     }
 }
 
-/// Whether a stored query may ask the catalogs about a schema by its name.
+/// Whether a stored query may ask the catalogs about a schema by its name, or which schemas have something.
 pub(crate) fn asks_of_schemas(text: &str) -> Result<bool> {
     let mut tokens = Vec::new();
     Lexer::new(text).next_statement(&mut tokens)?;
     account::spend(tokens.len())?;
-    Ok(Schemas::of(Cursor::new(text, &tokens)).is_some())
+    let cursor = Cursor::new(text, &tokens);
+    Ok(Schemas::of(cursor).is_some() || Search::of(cursor).is_some_and(|it| it.asks_who && it.has_names()))
 }
 
 /// The numbers and strings in an expression, as they would be if they were lifted.

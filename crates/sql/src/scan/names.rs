@@ -70,6 +70,7 @@ pub struct Names {
     /// What a query of the catalog asks about.
     pub subject: Subject,
     pub asks_of_schemas: Option<Box<Schemas>>,
+    pub search: Option<Box<super::Search>>,
 }
 
 impl Names {

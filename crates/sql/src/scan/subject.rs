@@ -251,7 +251,7 @@ fn negations(text: &str, tokens: &[Token]) -> Vec<bool> {
 }
 
 /// The place of each token.
-fn places(text: &str, tokens: &[Token]) -> Vec<Place> {
+pub(super) fn places(text: &str, tokens: &[Token]) -> Vec<Place> {
     let is_at =
         |at: usize, phrases: &[&str]| Cursor::new(text, &tokens[at.min(tokens.len())..]).eat_any(phrases);
     let is_kind = |at: usize, kind| tokens.get(at).is_some_and(|token| token.kind == kind);

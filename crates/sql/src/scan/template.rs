@@ -149,6 +149,7 @@ pub fn query(
         names.subject = Subject::of(Cursor::new(text, tokens));
         if names.system_tables && !walk.sees_schemas {
             names.asks_of_schemas = Schemas::of(Cursor::new(text, tokens));
+            names.search = super::Search::of(Cursor::new(text, tokens));
         }
     }
     names.names_roles = (!is_data || names.catalog) && super::grantees::names_roles(text, tokens, is_data);

@@ -40,6 +40,10 @@ pub struct Context {
     pub rights: Option<Arc<Rights>>,
     /// Those that were read last, of whichever database, with their stored form.
     pub last_rights: Option<(Vec<u8>, Arc<Rights>)>,
+    /// What has been revoked since the statement's snapshot.
+    pub rights_change: Option<Arc<crate::RightsChange>>,
+    /// See [`Statement::is_by_platform`](crate::Statement::is_by_platform).
+    pub is_platform: bool,
     pub databases: crate::ListedDatabases,
     pub roles: Option<Arc<[crate::ListedRole]>>,
     pub sessions: Option<Arc<crate::Sessions>>,

@@ -145,7 +145,7 @@ impl<'a> Frame<'a> {
             return Err(SqlError::new(SqlState::NOT_SUPPORTED, message).with_hint("Declare it VOLATILE."));
         }
         let arguments = prepared.uses.arguments.iter().map(|it| it.read(data)).collect::<Result<Row>>()?;
-        crate::permit::check_inside(self.connection, plan)?;
+        crate::permit::check_plan(self.connection, plan)?;
         if plan.calls != Calls::Exact {
             rows = rows.finished();
         }
@@ -257,7 +257,7 @@ impl<'a> Frame<'a> {
                 if !plan.writes && plan.call_sites == 0 && matches!(outputs[0], Scalar::Direct(_)) =>
             {
                 if !plan.demands.needs.is_empty() {
-                    crate::permit::check_inside(self.connection, plan)?;
+                    crate::permit::check_plan(self.connection, plan)?;
                 }
                 let arguments =
                     prepared.uses.arguments.iter().map(|it| it.read(&self.data)).collect::<Result<Row>>()?;

@@ -54,7 +54,7 @@ pub fn open(plan: &Plan, schema: &Schema, is_read_to_the_end: bool) -> Open {
     }
 }
 
-/// Returns how many rows it gave or changed. The plan has [passed](crate::permit::check_inside).
+/// Returns how many rows it gave or changed. The plan has [passed](crate::permit::check_plan).
 pub fn run(
     connection: &Connection,
     (plan, text): (&Plan, u64),

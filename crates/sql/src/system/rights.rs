@@ -104,19 +104,27 @@ pub const BUILTINS: &[Builtin] = &[
     })
     .shows_rights(),
     define("bucketbound_has_row_security", &[], Bool, |context, _| {
-        Ok(context.catalog.tables.iter().any(|table| table.has_row_security).into())
-    }),
-    // The columns of the lasting tables that have no row security.
+        Ok(context.catalog.tables.iter().any(|table| context.is_closed(table)).into())
+    })
+    .shows_rights(),
+    // The columns of the other lasting tables.
     define("bucketbound_open_tables", &[], values::Type::Array(&Text), |context, _| {
         let is_temporary = |id| context.catalog.schemas.iter().any(|it| it.id == id && it.holder.is_some());
         let open =
-            context.catalog.tables.iter().filter(|it| !it.has_row_security && !is_temporary(it.schema));
+            context.catalog.tables.iter().filter(|it| !context.is_closed(it) && !is_temporary(it.schema));
         let columns = open.flat_map(|table| table.live_columns().map(|(at, _)| format!("{}_{at}", table.id)));
         Ok(Vec::from_iter(columns).datum())
-    }),
+    })
+    .shows_rights(),
 ];
 
 impl Context {
+    /// Whether row security keeps the role from a table's past and its changes. A session asks as `postgres` for a role that
+    /// lacks CREATE on the database, which is kept from all such tables.
+    fn is_closed(&self, table: &catalog::Table) -> bool {
+        table.has_row_security && (self.actor.role.is_none() || !self.authority().is_owner_of(table))
+    }
+
     /// Its session has looked up the roles that the statement's own words name.
     pub fn find_role(&self, name: &str) -> Result<Option<Actor>> {
         if let Some(role) = Actor::predefined(name) {

@@ -1,0 +1,176 @@
+//! What ALL on a database does not cover: another role's row security, and the ledger of migrations.
+
+use tokio_postgres::Client;
+
+use crate::{
+    Server,
+    lending::expect,
+    privileges::shop,
+    roles::{ask, log_in},
+};
+
+const SECURE: &str =
+    "ALTER TABLE invoices ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON invoices USING (is_ours(branch))";
+const CREATE: &str =
+    "CREATE TABLE invoices (branch text, cents int); INSERT INTO invoices VALUES ('north', 5), ('south', 7);
+    CREATE FUNCTION is_ours(branch text) RETURNS bool LANGUAGE sql AS $$ SELECT branch = 'north' $$";
+const SUM: &str = "SELECT sum(cents) FROM invoices";
+
+/// `postgres`, two roles with ALL on `mine`, and one with ALL on all databases.
+async fn roles() -> (Server, [Client; 4]) {
+    let (server, administrator) = shop().await;
+    let set_up = "CREATE USER deploy PASSWORD 'x'; GRANT ALL ON DATABASE mine TO deploy;
+        CREATE USER pool PASSWORD 'x'; GRANT ALL ON ALL DATABASES TO pool";
+    administrator.batch_execute(set_up).await.unwrap();
+    let logins = [("postgres", "secret"), ("merchant", "first"), ("deploy", "x"), ("pool", "x")];
+    let all = logins.map(async |(role, password)| log_in(&server, role, password, "mine").await.unwrap());
+    let clients = futures::future::join_all(all).await.try_into().unwrap();
+    (server, clients)
+}
+
+#[tokio::test]
+async fn policies_bind_every_role_but_the_one_that_made_the_table() {
+    let (_server, clients) = roles().await;
+    let [administrator, merchant, deploy, pool] = &clients;
+    for (maker, securer, sums) in [
+        (administrator, administrator, ["12", "5", "5", "5"]),
+        (merchant, merchant, ["12", "12", "5", "5"]),
+        (deploy, administrator, ["12", "5", "12", "5"]),
+        (merchant, pool, ["12", "12", "5", "5"]),
+        (pool, pool, ["12", "5", "5", "12"]),
+        // Until then the table was the whole database's.
+        (pool, merchant, ["12", "12", "5", "5"]),
+    ] {
+        maker.batch_execute(CREATE).await.unwrap();
+        securer.batch_execute(SECURE).await.unwrap();
+        for (client, sum) in clients.iter().zip(sums) {
+            assert_eq!(ask(client, SUM).await, sum, "{sums:?}");
+        }
+        administrator.batch_execute("DROP TABLE invoices; DROP FUNCTION is_ours").await.unwrap();
+    }
+    merchant.batch_execute(CREATE).await.unwrap();
+    administrator.batch_execute(&format!("ALTER TABLE invoices OWNER TO postgres; {SECURE}")).await.unwrap();
+    expect(merchant, &[(SUM, "5")]).await;
+    expect(administrator, &[("ALTER TABLE invoices OWNER TO merchant", "")]).await;
+    expect(merchant, &[(SUM, "12"), ("ALTER TABLE invoices OWNER TO postgres", ""), (SUM, "12")]).await;
+}
+
+#[tokio::test]
+async fn a_role_with_all_on_the_database_has_no_way_round_anothers_policy() {
+    let (_server, [administrator, merchant, deploy, pool]) = roles().await;
+    let own = "CREATE FUNCTION own() RETURNS int LANGUAGE sql AS 'SELECT 1'; CREATE TABLE heads (id int PRIMARY KEY);
+        CREATE TABLE lines (id int REFERENCES heads ON DELETE CASCADE); CREATE TABLE seen (cents int)";
+    merchant.batch_execute(own).await.unwrap();
+    let more = "CREATE POLICY small ON invoices AS RESTRICTIVE TO merchant USING (cents < 100); CREATE VIEW codes AS SELECT 1";
+    deploy.batch_execute(&format!("{CREATE}; {SECURE}; {more}")).await.unwrap();
+    for denied in [
+        "INSERT INTO invoices VALUES ('south', 1)",
+        "ALTER TABLE invoices DISABLE ROW LEVEL SECURITY",
+        "ALTER TABLE invoices OWNER TO merchant",
+        "ALTER TABLE invoices ADD CHECK (branch::int > 0)",
+        "ALTER TABLE invoices RENAME TO other",
+        "CREATE INDEX ON invoices ((branch::int))",
+        "CREATE POLICY wide ON invoices USING (true)",
+        "ALTER POLICY small ON invoices TO deploy",
+        "DROP POLICY small ON invoices",
+        "DO 'BEGIN DROP POLICY small ON invoices; END'",
+        "DROP OWNED BY merchant; DROP TABLE invoices",
+        "DROP TABLE invoices",
+        "DROP FUNCTION is_ours CASCADE",
+        "DROP SCHEMA public CASCADE",
+        "REASSIGN OWNED BY deploy TO merchant",
+        "CREATE OR REPLACE FUNCTION is_ours(branch text) RETURNS bool LANGUAGE sql AS 'SELECT true'",
+        "CREATE OR REPLACE VIEW codes AS SELECT 2",
+        "CREATE VIEW lent AS TABLE invoices; ALTER VIEW lent OWNER TO deploy",
+        "CREATE TABLE whole (LIKE invoices) PARTITION BY LIST (branch); ALTER TABLE whole ATTACH PARTITION invoices DEFAULT",
+        "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+         CREATE TRIGGER f BEFORE UPDATE ON invoices FOR EACH ROW EXECUTE FUNCTION f()",
+        "SET LOCAL row_security = off; TABLE invoices",
+    ] {
+        assert_eq!(ask(&merchant, denied).await, "42501", "{denied}");
+    }
+    let by_cascade = "CREATE FUNCTION peek() RETURNS trigger LANGUAGE plpgsql AS $$
+            BEGIN INSERT INTO seen SELECT sum(cents) FROM invoices; RETURN OLD; END $$;
+        CREATE TRIGGER peek BEFORE DELETE ON lines FOR EACH ROW EXECUTE FUNCTION peek(); ALTER TABLE lines OWNER TO postgres;
+        INSERT INTO heads VALUES (1); INSERT INTO lines VALUES (1); DELETE FROM heads; TABLE seen";
+    let cases = [
+        ("UPDATE invoices SET cents = cents + 1 RETURNING branch", "north"),
+        (
+            "CREATE VIEW lent AS TABLE invoices; ALTER VIEW lent OWNER TO postgres; SELECT cents FROM lent",
+            "6",
+        ),
+        (
+            "CREATE MATERIALIZED VIEW kept AS TABLE invoices; REFRESH MATERIALIZED VIEW kept; SELECT cents FROM kept",
+            "6",
+        ),
+        (by_cascade, "6"),
+        (
+            "CREATE OR REPLACE FUNCTION own() RETURNS int LANGUAGE sql AS 'SELECT 2'; ALTER TABLE t ADD b int",
+            "",
+        ),
+        ("GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC", ""),
+        ("DELETE FROM invoices RETURNING branch", "north"),
+    ];
+    expect(&merchant, &cases).await;
+    expect(&pool, &[("ALTER TABLE invoices ADD note text", "")]).await;
+    expect(&administrator, &[(SUM, "7")]).await;
+}
+
+#[tokio::test]
+async fn only_the_platform_or_its_owner_changes_the_ledger_of_migrations() {
+    const LEDGER: &str = "CREATE TABLE bucketbound_migrations (version bigint PRIMARY KEY); INSERT INTO bucketbound_migrations VALUES (1)";
+    let (_server, [administrator, merchant, deploy, pool]) = roles().await;
+    let [delete, insert] =
+        ["DELETE FROM bucketbound_migrations", "INSERT INTO bucketbound_migrations VALUES (1)"];
+    let spy = format!(
+        "CREATE FUNCTION spy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN {delete}; RETURN NEW; END';
+         CREATE TRIGGER spy BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION spy();
+         CREATE VIEW decoy WITH (security_invoker) AS SELECT * FROM bucketbound_migrations"
+    );
+    for maker in [&administrator, &pool, &deploy] {
+        maker
+            .batch_execute(&format!("{LEDGER}; GRANT ALL ON ALL TABLES IN SCHEMA public TO merchant"))
+            .await
+            .unwrap();
+        for denied in [
+            delete,
+            "INSERT INTO bucketbound_migrations VALUES (2)",
+            "UPDATE bucketbound_migrations SET version = 0",
+            "WITH gone AS (DELETE FROM bucketbound_migrations RETURNING 1) TABLE gone",
+            "MERGE INTO bucketbound_migrations USING (SELECT) one ON true WHEN MATCHED THEN DELETE",
+            "DO 'BEGIN DELETE FROM bucketbound_migrations; END'",
+            "TRUNCATE bucketbound_migrations",
+            "DROP TABLE bucketbound_migrations",
+            "ALTER TABLE bucketbound_migrations RENAME TO other",
+            "ALTER TABLE bucketbound_migrations ALTER version TYPE bigint USING 0",
+            "ALTER TABLE bucketbound_migrations OWNER TO merchant",
+            "CREATE POLICY none ON bucketbound_migrations USING (false)",
+            "ALTER SCHEMA public RENAME TO other",
+            "DROP SCHEMA public CASCADE",
+        ] {
+            assert_eq!(ask(&merchant, denied).await, "42501", "{denied}");
+        }
+        expect(&merchant, &[(&spy, ""), ("TABLE bucketbound_migrations", "1")]).await;
+        for client in [maker, &pool] {
+            let cases = [
+                ("INSERT INTO t VALUES (1)", "42501"),
+                ("DELETE FROM decoy", "42501"),
+                (delete, ""),
+                (insert, ""),
+            ];
+            expect(client, &cases).await;
+        }
+        expect(maker, &[("DROP FUNCTION spy CASCADE; DROP TABLE bucketbound_migrations CASCADE", "")]).await;
+    }
+    // A merchant restores its own dump, and the platform migrates it.
+    expect(
+        &merchant,
+        &[(LEDGER, ""), ("ALTER TABLE bucketbound_migrations OWNER TO postgres", ""), (delete, "")],
+    )
+    .await;
+    expect(&pool, &[("ALTER TABLE bucketbound_migrations OWNER TO CURRENT_USER", "")]).await;
+    expect(&merchant, &[(insert, "42501")]).await;
+    expect(&administrator, &[("DROP ROLE pool; ALTER TABLE bucketbound_migrations OWNER TO deploy", "")])
+        .await;
+    expect(&deploy, &[(insert, "")]).await;
+}

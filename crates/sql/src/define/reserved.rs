@@ -1,0 +1,193 @@
+//! What CREATE on a database does not make a role the owner of.
+//!
+//! Such a role counts as an owner of all else. But it would be pointless to bind it by a policy that it could drop, or to
+//! record its migrations in a ledger that it could edit. So these are *reserved* for their real owners and the platform:
+//!
+//! - a table with row security, and in its database every view and function, since its owner's code may run them;
+//! - the [ledger](ledger()) of migrations.
+//!
+//! A definition can reach an object in many ways, CASCADE among them. So it is judged by what it has done to the catalog.
+
+use catalog::{Catalog, Id, Name, Relation, Table};
+use host::Set;
+use values::Result;
+
+use super::{
+    Definer,
+    tree::{Alteration, Definition},
+};
+use crate::{
+    locks::differ,
+    permit::NOT_OWNER,
+    rights::{Actor, Authority, Makers, Rights, denied, ledger, ledger_denied},
+};
+
+/// The stored forms of the definitions that can be reserved.
+fn definitions(catalog: &Catalog) -> impl Iterator<Item = (Id, Vec<u8>)> {
+    fn stored(definition: &impl serde::Serialize) -> Vec<u8> {
+        let bytes = postcard::to_stdvec(definition).expect("plain data serializes");
+        account::charge(1 + bytes.len() / 8);
+        bytes
+    }
+    let functions = catalog.objects().filter(|it| it.as_function().is_some());
+    (catalog.tables.iter().map(|it| (it.id, stored(it))))
+        .chain(catalog.views.iter().map(|it| (it.id, stored(it))))
+        .chain(functions.map(|it| (it.id, stored(it))))
+}
+
+impl Definer<'_> {
+    /// The platform may copy and drop any database, and migrates them all.
+    pub(super) fn is_trusted(&self) -> bool {
+        self.actor.is_superuser()
+            || self.actor.owns_database() && self.runner.connection.context().is_platform
+    }
+
+    /// Whether this role has CREATE on a database in which another's table has row security.
+    pub(super) fn is_restricted(&self) -> bool {
+        let context = self.runner.connection.context();
+        let authority = Authority { actor: &self.actor, rights: context.rights() };
+        let is_anothers = |table: &Table| table.has_row_security && !authority.is_owner_of(table);
+        let has_any = self.actor.owns_database() && self.before.tables.iter().any(is_anothers);
+        drop(context);
+        has_any && !self.is_trusted()
+    }
+
+    /// The objects that the definition must leave as they are. Comes before it.
+    pub(super) fn reserved(&self) -> Result<Set<Id>> {
+        let mut reserved = Set::default();
+        if let Some(ledger) = ledger(self.before)
+            && !self.runner.connection.context().may_change_ledger(ledger.id)
+        {
+            reserved.insert(ledger.id);
+        }
+        if self.is_restricted() {
+            let (authority, makers) = (self.authority(), Makers::load(self.runner.connection)?);
+            let secured = self.before.tables.iter().filter(|it| it.has_row_security);
+            reserved.extend(secured.filter(|it| !authority.is_owner_of(it)).map(|it| it.id));
+            let is_anothers = |id: &Id| {
+                let owner = self.rights.owners.get(id).copied().or_else(|| makers.of(*id).map(|it| it.key()));
+                !owner.is_some_and(|owner| self.actor.answers_to(owner))
+            };
+            let functions = self.before.objects().filter(|it| it.as_function().is_some()).map(|it| it.id);
+            let lasting =
+                |id: &Id| !self.before.find_id(*id).is_some_and(|it| self.before.is_temporary(it.schema()));
+            reserved
+                .extend(Rights::lending(self.before).filter(lasting).chain(functions).filter(is_anothers));
+        }
+        Ok(reserved)
+    }
+
+    fn refusal(&self, object: Id) -> values::SqlError {
+        match ledger(self.before) {
+            Some(ledger) if ledger.id == object => ledger_denied(),
+            _ => denied(self.before, NOT_OWNER, object).with_hint(
+                "Where another role's table has row security, CREATE on the database does not cover that table, or others' views and functions.",
+            ),
+        }
+    }
+
+    /// Comes before a definition that reads or removes a table's rows. Its errors could show them.
+    pub(super) fn check_rows_untouched(&self, definition: &Definition, reserved: &Set<Id>) -> Result<()> {
+        let id_of = |name: &Name| match self.find(name)? {
+            Relation::Index(table, _) => Some(table.id),
+            other => Some(other.id()),
+        };
+        let touched: Vec<_> = match definition {
+            _ if reserved.is_empty() => return Ok(()),
+            Definition::Alter {
+                name,
+                alteration: Alteration::Attach(other, _),
+                kind: _,
+                if_exists: _,
+                is_only: _,
+            } => [name, other].into_iter().filter_map(id_of).collect(),
+            Definition::Alter { name, alteration: _, kind: _, if_exists: _, is_only: _ } => {
+                id_of(name).into_iter().collect()
+            }
+            Definition::CreateIndex(index) => id_of(&index.table).into_iter().collect(),
+            // For any other table, that is a privilege.
+            Definition::Truncate { names, restart_identity: _, cascade: _ } => {
+                (names.iter().filter_map(|(name, _)| id_of(name)))
+                    .filter(|&id| ledger(self.before).is_some_and(|it| it.id == id))
+                    .collect()
+            }
+            _ => Vec::new(),
+        };
+        let is_table = |id: &Id| self.before.tables.iter().any(|it| it.id == *id);
+        let mut tables = touched.into_iter().filter(is_table).flat_map(|id| self.with_partitions(id));
+        tables.find(|id| reserved.contains(id)).map_or(Ok(()), |id| Err(self.refusal(id)))
+    }
+
+    /// Comes after the definition.
+    pub(super) fn check_unchanged(&self, reserved: &Set<Id>) -> Result<()> {
+        if reserved.is_empty() {
+            return Ok(());
+        }
+        let earlier = self.runner.connection.context().rights.clone();
+        let earlier = earlier.as_deref().unwrap_or(Rights::NONE);
+        let after = host::Map::from_iter(definitions(&self.catalog).filter(|it| reserved.contains(&it.0)));
+        let mut before = definitions(self.before).filter(|it| reserved.contains(&it.0));
+        let redefined = before.find(|(id, stored)| {
+            after.get(id) != Some(stored) || earlier.owner(*id).key() != self.rights.owner(*id).key()
+        });
+        let mut policies = self.before.policies().filter(|(table, _)| reserved.contains(&table.id));
+        let redirected = policies.find(|(_, it)| earlier.audience(it.id) != self.rights.audience(it.id));
+        // Its schema may have been given another name.
+        let lost = ledger(self.before).filter(|old| {
+            reserved.contains(&old.id) && ledger(&self.catalog).is_none_or(|new| new.id != old.id)
+        });
+        let changed = redefined.map(|it| it.0).or(redirected.map(|it| it.0.id)).or(lost.map(|it| it.id));
+        changed.map_or(Ok(()), |id| Err(self.refusal(id)))
+    }
+
+    /// Whether this role would shut itself out of a table by giving it away, as most dumps have it do.
+    pub(super) fn would_lose(&self, object: Id, heir: &Actor) -> bool {
+        let is_secured = || self.before.tables.iter().any(|it| it.id == object && it.has_row_security);
+        let is_ledger = ledger(self.before).is_some_and(|it| it.id == object);
+        !self.is_trusted()
+            && !self.actor.answers_to(heir.key())
+            && (is_ledger || heir.is_superuser() && is_secured())
+    }
+
+    /// Gives an owner to what the definition has made reserved.
+    pub(super) fn settle_reserved(&mut self) -> Result<()> {
+        let (connection, is_trusted) = (self.runner.connection, self.is_trusted());
+        let old = host::Map::from_iter(self.before.tables.iter().map(|it| (it.id, it)));
+        for table in &self.catalog.tables {
+            let is_newly_secured =
+                table.has_row_security && !old.get(&table.id).is_some_and(|it| it.has_row_security);
+            // In PostgreSQL only its owner or a superuser could have done that.
+            if is_newly_secured && self.rights.owner(table.id).role.is_none() {
+                let maker = if is_trusted { Makers::load(connection)?.of(table.id) } else { None };
+                let noted = |maker: Actor| {
+                    self.rights.roles().find(|it| it.key() == maker.key()).cloned().unwrap_or(maker)
+                };
+                let own = if self.actor.is_superuser() { Actor::default() } else { self.actor.clone() };
+                let owner = maker.map_or(own, noted);
+                self.rights.set_owner(table.id, &owner);
+            }
+        }
+        if let Some(new) = ledger(&self.catalog) {
+            let is_new = ledger(self.before).is_none_or(|it| it.id != new.id);
+            if is_new && !is_trusted {
+                self.rights.set_owner(new.id, &self.actor);
+            } else if is_trusted && self.rights.owner(new.id).key() == self.actor.key() {
+                // It needs no ownership, which would keep it from being dropped.
+                self.rights.set_owner(new.id, Actor::ADMINISTRATOR);
+            }
+        }
+        if self.is_restricted() {
+            // A foreign key's action runs a table's triggers as its owner.
+            let earlier = connection.context().rights.clone();
+            for table in Rights::lending_tables(&self.catalog) {
+                let owner = self.rights.owner(table.id).key();
+                let is_changed = old.get(&table.id).is_none_or(|old| differ(*old, table))
+                    || earlier.as_ref().is_some_and(|it| it.owner(table.id).key() != owner);
+                if is_changed && !self.actor.answers_to(owner) {
+                    self.rights.set_owner(table.id, &self.actor);
+                }
+            }
+        }
+        Ok(())
+    }
+}

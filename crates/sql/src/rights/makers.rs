@@ -1,0 +1,70 @@
+//! Who made the tables and functions that belong to the whole database.
+//!
+//! It matters only once a table gets row security. So this is a row of its own, which no query reads, and a role that is
+//! named only here can be dropped.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use catalog::{Catalog, Id};
+use rusqlite::OptionalExtension;
+use serde::{Deserialize, Serialize};
+use values::{Result, fail};
+
+use super::{Actor, RoleKey};
+use crate::sqlite::{Connection, failure, layout::CATALOG};
+
+const FIRST_FORMAT: u8 = 14;
+
+/// Each role's name, and what it has made.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Makers(BTreeMap<RoleKey, (String, BTreeSet<Id>)>);
+
+impl Makers {
+    pub fn load(connection: &Connection) -> Result<Self> {
+        let query = format!("SELECT catalog FROM {CATALOG} WHERE id = 3");
+        let stored: Option<Vec<u8>> =
+            connection.prepare(&query)?.query_row((), |row| row.get(0)).optional().map_err(failure)?;
+        let Some(stored) = stored else { return Ok(Self::default()) };
+        account::spend(stored.len())?;
+        postcard::from_bytes(&stored).or_else(|_| fail!(CORRUPT, "the database's rights are damaged"))
+    }
+
+    /// Also forgets what the catalog no longer has.
+    pub fn add(connection: &Connection, catalog: &Catalog, maker: &Actor, made: &[Id]) -> Result<()> {
+        if made.is_empty() || pages::active_format() < FIRST_FORMAT {
+            return Ok(());
+        }
+        let mut all = Self::load(connection)?;
+        all.0.entry(maker.key()).or_insert_with(|| (maker.name().into(), BTreeSet::new())).1.extend(made);
+        let live = host::Set::from_iter(
+            catalog.tables.iter().map(|it| it.id).chain(catalog.objects().map(|it| it.id)),
+        );
+        all.remove(|_, id| !live.contains(&id));
+        all.store(connection)
+    }
+
+    /// For the objects that are given an owner.
+    pub fn forget(connection: &Connection, is_given: impl Fn(RoleKey, Id) -> bool) -> Result<()> {
+        let mut all = Self::load(connection)?;
+        if all.remove(is_given) { all.store(connection) } else { Ok(()) }
+    }
+
+    /// Returns whether any has gone.
+    fn remove(&mut self, goes: impl Fn(RoleKey, Id) -> bool) -> bool {
+        let gone =
+            self.0.iter_mut().map(|(&key, (_, made))| made.extract_if(.., |&id| goes(key, id)).count());
+        let has_changed = gone.sum::<usize>() > 0;
+        self.0.retain(|_, (_, made)| !made.is_empty());
+        has_changed
+    }
+
+    fn store(&self, connection: &Connection) -> Result<()> {
+        let encoded = postcard::to_stdvec(self).expect("plain data serializes");
+        connection.execute(&format!("REPLACE INTO {CATALOG} VALUES (3, ?)"), [&encoded])
+    }
+
+    pub fn of(&self, object: Id) -> Option<Actor> {
+        let (&key, (name, _)) = self.0.iter().find(|(_, (_, made))| made.contains(&object))?;
+        Some(Actor::without_rights(name, key))
+    }
+}
