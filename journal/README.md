@@ -186,6 +186,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | testing | [Deliberate mistakes, to test the tests](testing-the-tests.md) | current |
 | testing | [Making the tests as strict as the promises](tests-as-strict-as-the-promises.md) | current |
 | release | [A shorter release build](a-shorter-build.md) | current |
+| release | [No node writes format 12](no-node-writes-format-12.md) | current |
 | release | [One active format, and a bar beside the heartbeats](rolling-upgrades.md) | current |
 | release | [Samples of old formats, made by the builds that wrote them](samples-of-old-formats.md) | current |
 
@@ -209,7 +210,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [A COPY of scattered keys outgrows its node](bug-a-spilling-copy-kept-unchanged-pages.md) | open |
 | storage | [A tiny node outgrows its memory](bug-a-tiny-node-outgrows-its-memory.md) | open |
 | storage | [Cases that the fixes for damage and erasure left](bug-what-damage-and-size-still-keep.md) | open |
-| history | [The fleet's feed sent the last release's drop apart from its transaction](bug-the-feed-split-an-older-releases-drop.md) | open |
 | history | [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md) | open |
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
 | sql | [A function's cursor replaces an open one of its name](bug-a-functions-cursor-replaces-its-namesake.md) | open |
@@ -405,6 +405,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [The feed skipped changes once it had forgotten a dropped publication](bug-the-feed-forgot-a-dropped-publication.md) | fixed |
 | history | [The feed lost a TRUNCATE before a rename](bug-the-feed-lost-a-truncate-before-a-rename.md) | fixed |
 | history | [The feed missed partitions, and a renamed backlog, from before an upgrade was finished](bug-the-feed-misses-partitions-during-an-upgrade.md) | fixed |
+| history | [The fleet's feed sent the last release's drop apart from its transaction](bug-the-feed-split-an-older-releases-drop.md) | fixed |
 | history | [The feed waited without a bound](bug-the-feed-waited-without-a-bound.md) | fixed |
 | history | [The fleet's feed was silent about a copy, a drop and a narrowed publication](bug-the-fleets-feed-is-silent-about-three-things.md) | fixed |
 | history | [The fleet's feed left out tables that its publication named](bug-the-fleets-feed-left-out-published-tables.md) | fixed |

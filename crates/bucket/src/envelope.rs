@@ -99,9 +99,9 @@ pub fn format_of(sound: &[u8]) -> u8 {
     sound[3]
 }
 
-/// Whether an envelope is in a format that we no longer write.
+/// Whether an envelope is from a build that had neither groups nor rolling upgrades.
 pub fn is_outdated(sound: &[u8]) -> bool {
-    format_of(sound) < format::OLDEST_WRITTEN
+    format_of(sound) < 12
 }
 
 /// The value as it was serialized.

@@ -22,8 +22,8 @@ use crate::{
 pub const FORMAT_KEY: &str = "cluster/format";
 /// Raised by each release that changes what is stored, or what peers send each other.
 const NEWEST: u8 = 14;
-/// Builds of earlier formats cannot run beside others. A cluster in one of those is converted when a node starts.
-pub const OLDEST_WRITTEN: u8 = 12;
+/// No node that writes an earlier format can run beside us. A cluster in one of those is raised to this when a node starts.
+pub const OLDEST_WRITTEN: u8 = 13;
 pub const OLDEST_READ: u8 = 9;
 
 static KNOWN: AtomicU8 = AtomicU8::new(NEWEST);

@@ -6,7 +6,6 @@
 use bucket::{
     Bucket,
     envelope::{self, Corrupt},
-    format,
 };
 use node::ClusterKey;
 use serde::{Deserialize, Serialize};
@@ -37,7 +36,7 @@ impl Identity {
     pub async fn keep(location: &Location, bucket: &Bucket, key: &ClusterKey) {
         let stored = Self::stored(bucket).await;
         let present = Self::following(stored.as_ref(), location, key);
-        if format::active() >= 13 && stored.as_ref() != Some(&present) {
+        if stored.as_ref() != Some(&present) {
             bucket.put(Self::OBJECT, envelope::wrap(&present)).await;
         }
     }

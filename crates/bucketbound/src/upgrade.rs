@@ -87,7 +87,7 @@ fn next_step(active: u8, nodes: &[Unsealed]) -> String {
     if active == newest {
         "There is nothing more for this build to do.".into()
     } else if active < format::OLDEST_WRITTEN {
-        "Stop every node, and start them on this build, which converts the bucket.".into()
+        "Stop every node, and start them on this build, which converts the bucket. Or, from format 12, first finish an upgrade to release 0.2.0.".into()
     } else if !running.is_empty() {
         format!(
             "These nodes cannot read format {newest}, so restart them on this build: {}.",

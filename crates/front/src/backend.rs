@@ -215,7 +215,7 @@ pub trait Backend: Clone + Send + 'static {
         async { Ok(None) }
     }
 
-    /// A number that no other transaction gets. `None` if not every node would understand it.
+    /// A number that no other transaction gets. `None` if this backend numbers none.
     fn number_transaction(&self) -> Option<std::num::NonZeroU64> {
         None
     }
@@ -258,30 +258,9 @@ pub trait Backend: Clone + Send + 'static {
         Err(SqlError::unsupported("logical replication", "This backend keeps no changes."))
     }
 
-    /// Whether every node keeps views and functions from lending the past of a table that has row security.
-    fn guards_past(&self) -> bool {
-        true
-    }
-
-    /// Whether every node understands a statement with [`sql::DatabaseDetails`].
-    fn takes_database_details(&self) -> bool {
-        true
-    }
-
-    /// Whether every node notes which databases name each role.
-    fn notes_mentions(&self) -> bool {
-        true
-    }
-
-    /// `None` if not every node leaves marks. A node then goes by [`Backend::is_in_touch`].
+    /// `None` if this backend keeps no marks. A copy of the roles then stands only while they can be read.
     fn revocations(&self) -> Option<Box<dyn crate::Revocations>> {
         None
-    }
-
-    /// Whether this node reaches the bucket and at least half of the cluster. A database that does not answer
-    /// such a node is out for nearly everyone.
-    fn is_in_touch(&self) -> bool {
-        false
     }
 
     /// Puts an inquiry to [`Front::answer`](crate::Front::answer) on every other node, if there are

@@ -102,8 +102,8 @@ pub(crate) fn folder(lender: &str) -> String {
 
 /// The keys that a pin is stored under.
 pub(crate) fn with_twin(key: String) -> Vec<String> {
-    let twin = (bucket::format::active() >= 13).then(|| format!("{key}{TWIN}"));
-    [key].into_iter().chain(twin).collect()
+    let twin = format!("{key}{TWIN}");
+    vec![key, twin]
 }
 
 /// Splits a key into its folder and its last part.

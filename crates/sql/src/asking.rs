@@ -53,7 +53,7 @@ pub struct Client {
     pub query: Option<Arc<str>>,
 }
 
-/// They travel as one integer, which in format 12 is only the process.
+/// They travel as one integer.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(from = "u128", into = "u128")]
 pub struct Numbers {

@@ -1,7 +1,7 @@
 //! Buckets that earlier builds wrote open whole, with their history and roles.
 //!
-//! `make_sample` says what a sample holds. Formats 9 to 12 were made by the commits a89d946d, 6d2203e4, 83518944
-//! and a3d88760. Before a released format is replaced, add its sample, made by the last build that writes it.
+//! `make_sample` says what a sample holds. Formats 9 to 13 were made by the commits a89d946d, 6d2203e4, 83518944,
+//! a3d88760 and db2d051f. Before a released format is replaced, add its sample, made by the last build that writes it.
 
 #[path = "../common/mod.rs"]
 mod common;
@@ -11,6 +11,7 @@ mod sample;
 #[allow(dead_code, reason = "the operator's tests use the rest")]
 #[path = "../operations/support.rs"]
 mod support;
+mod unfinished;
 
 use std::collections::BTreeMap;
 
@@ -291,38 +292,6 @@ async fn a_conversion_that_is_killed_is_finished_by_the_next() -> Result<()> {
     carry_on(&sample, &sample.record.present).await
 }
 
-/// Format 12 keeps a function's path as the ids of lasting schemas.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_function_of_format_12_never_guesses_at_its_path() -> Result<()> {
-    const DEFINE: &str =
-        "CREATE OR REPLACE FUNCTION mark() RETURNS int LANGUAGE plpgsql SET search_path = live
-        AS 'BEGIN RETURN (SELECT n FROM marks); END'";
-    const CREATE: &str = "CREATE SCHEMA live; CREATE TABLE live.marks AS SELECT 1 AS n";
-    const SHADOW: &str = "CREATE TEMP TABLE marks AS SELECT 9 AS n";
-    const CALL: &str = "SELECT mark()";
-    let sample = Sample::unpack(12, "live").await?;
-    sample.start().await?;
-    let ask = async |queries: &[&str]| sample.ask("keeper", "shop", queries).await;
-    assert_eq!(ask(&[CREATE, DEFINE, CALL]).await, "1");
-    assert_eq!(ask(&[SHADOW, CALL]).await, "ERROR 0A000");
-    let indirect = "CREATE FUNCTION live.plain() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT n FROM marks); END';
-        CREATE FUNCTION nested() RETURNS int LANGUAGE plpgsql SET search_path = live AS 'BEGIN RETURN plain(); END';
-        CREATE FUNCTION named(t text, OUT n int) LANGUAGE plpgsql SET search_path = live AS $$ BEGIN EXECUTE 'TABLE ' || t INTO n; END $$";
-    assert_eq!(ask(&[indirect, "SELECT nested() + named('marks')"]).await, "2");
-    for call in ["SELECT nested()", "SELECT named('marks')"] {
-        assert_eq!(ask(&[SHADOW, call]).await, "ERROR 0A000", "{call}");
-    }
-    assert_eq!(ask(&["SELECT proconfig FROM pg_proc WHERE proname = 'mark'"]).await, "{search_path=live}");
-    assert_eq!(ask(&[&DEFINE.replace("= live", "= \"$user\", live")]).await, "ERROR 0A000");
-
-    finish_upgrade(&sample).await?;
-    let swap = ["ALTER SCHEMA live RENAME TO retired", CREATE, "UPDATE live.marks SET n = 2", CALL];
-    assert_eq!(ask(&swap).await, "2");
-    assert_eq!(ask(&[SHADOW, CALL]).await, "ERROR 0A000");
-    assert_eq!(ask(&[DEFINE, SHADOW, CALL]).await, "9");
-    Ok(())
-}
-
 macro_rules! samples {
     ($($name:ident: $format:literal),*) => {$(
         mod $name {
@@ -339,4 +308,4 @@ macro_rules! samples {
     )*};
 }
 
-samples!(format_9: 9, format_10: 10, format_11: 11, format_12: 12);
+samples!(format_9: 9, format_10: 10, format_11: 11, format_12: 12, format_13: 13);

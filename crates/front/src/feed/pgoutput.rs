@@ -74,6 +74,26 @@ struct Open {
     lack: Option<(Lack, Vec<Answer>)>,
 }
 
+/// A drop of format 12 may belong to any transaction across databases that has its stamp, so those are sent as one.
+fn join_around_drop(of_a_stamp: &mut [(Lsn, Commit)], from: Lsn) -> Result<()> {
+    let alone = of_a_stamp.partition_point(|(_, commit)| commit.transaction == 0);
+    let across = &mut of_a_stamp[alone..];
+    let (first, last) = match &*across {
+        [(first, _), .., (last, commit)] if commit.transaction == pages::Rows::UNNUMBERED => (*first, *last),
+        _ => return Ok(()),
+    };
+    if first < from && from <= last {
+        let message =
+            format!("the transaction at {last} cannot be sent, since a part of it may have been sent before");
+        return Err(SqlError::new(SqlState::WRONG_OBJECT_STATE, message).with_hint(format!(
+            "Put its rows right at the consumer, and pass it with pg_replication_slot_advance to '{}'.",
+            last.next()
+        )));
+    }
+    across.iter_mut().for_each(|(at, _)| *at = last);
+    Ok(())
+}
+
 pub struct Encoder {
     pub wanted: Wanted,
     relations: Map<(Arc<str>, u32), Relation>,
@@ -155,7 +175,7 @@ impl Encoder {
     }
 
     /// Takes all the commits of a window, and keeps the transactions that commit at `from` or later.
-    pub fn load(&mut self, mut commits: Vec<Commit>, from: Lsn, now: u64) {
+    pub fn load(&mut self, mut commits: Vec<Commit>, from: Lsn, now: u64) -> Result<()> {
         self.loaded_at = now;
         commits.sort_unstable_by(|a, b| {
             (a.stamp, a.transaction, &a.database).cmp(&(b.stamp, b.transaction, &b.database))
@@ -163,7 +183,7 @@ impl Encoder {
         let (mut last, mut rank) = (None, 0);
         let place = |commit: Commit| {
             rank = match last.replace((commit.stamp, commit.transaction)) {
-                // Only its stamp ties a drop by the last release to the rest of its transaction.
+                // Only its stamp ties a drop of format 12 to the rest of its transaction.
                 Some((stamp, transaction @ 1..))
                     if stamp == commit.stamp
                         && [transaction, pages::Rows::UNNUMBERED].contains(&commit.transaction) =>
@@ -176,11 +196,13 @@ impl Encoder {
             };
             (Lsn::of_commit(commit.stamp, rank), commit)
         };
-        self.commits = commits
-            .into_iter()
-            .map(place)
-            .filter(|(at, commit)| *at >= from && !commit.rows.is_empty())
-            .collect();
+        let mut placed = Vec::from_iter(commits.into_iter().map(place));
+        for of_a_stamp in placed.chunk_by_mut(|(_, a), (_, b)| a.stamp == b.stamp) {
+            join_around_drop(of_a_stamp, from)?;
+        }
+        placed.retain(|(at, commit)| *at >= from && !commit.rows.is_empty());
+        self.commits = placed.into();
+        Ok(())
     }
 
     /// Where the transaction commits that is being spelt, or is next.

@@ -53,7 +53,7 @@ fn sent(while_attached: Range<u64>, lag: u64) -> Vec<u64> {
             .filter(|it| (moment - 10..*moment).contains(it));
         let supplied =
             definitions.map(|it| commit(EPOCH + it, Event::supply(None, pages::Outline::Redefines).unwrap()));
-        encoder.load(supplied.chain([commit(stamp, rows)]).collect(), Lsn(0), stamp + lag);
+        encoder.load(supplied.chain([commit(stamp, rows)]).collect(), Lsn(0), stamp + lag).unwrap();
         let mut is_sent = false;
         while encoder.next_commit().is_some() {
             while let Some(lookup) = encoder.lacks() {
@@ -97,9 +97,8 @@ fn dues() -> Vec<u8> {
     record(b'R', &postcard::to_stdvec(&Described { name: "dues".into(), ..Described::default() }).unwrap())
 }
 
-/// The position and kind of each message for commits of one stamp, each in its own database. A commit is a transaction's
-/// number and how many rows it inserted, or else a drop.
-fn messages(commits: &[Option<(u64, usize)>], from: Lsn) -> Vec<(Lsn, char)> {
+/// Commits of one stamp, each in its own database. A commit is a transaction's number and how many rows it inserted, or else a drop.
+fn of_one_stamp(commits: &[Option<(u64, usize)>]) -> Vec<Commit> {
     let commits = commits.iter().enumerate().map(|(at, commit)| {
         let (transaction, rows) = match *commit {
             Some((number, rows)) => (number, [dues(), record(b'I', b"N\0\0").repeat(rows)].concat().into()),
@@ -113,8 +112,13 @@ fn messages(commits: &[Option<(u64, usize)>], from: Lsn) -> Vec<(Lsn, char)> {
             rows,
         }
     });
+    commits.collect()
+}
+
+/// The position and kind of each message.
+fn messages(commits: &[Option<(u64, usize)>], from: Lsn) -> Vec<(Lsn, char)> {
     let (mut encoder, mut messages) = (encoder(), Vec::new());
-    encoder.load(commits.collect(), from, EPOCH);
+    encoder.load(of_one_stamp(commits), from, EPOCH).unwrap();
     while encoder.next_commit().is_some() {
         if encoder.lacks().is_some() {
             let tables = Type::Bytea.to_text(&values::Value::Bytes(dues()), &Default::default());
@@ -145,13 +149,13 @@ fn a_drop_is_sent_with_the_rest_of_its_transaction() {
 }
 
 #[test]
-#[should_panic(expected = "the drop may be the first transaction's")]
-fn known_bug_a_drop_goes_with_the_last_transaction_of_its_stamp() {
-    assert_eq!(
-        kinds(&[Some((7, 1)), None, Some((9, 1))]),
-        "BIITC",
-        "the drop may be the first transaction's"
-    );
+fn a_drop_joins_the_transactions_that_it_may_belong_to() {
+    let commits = [Some((0, 1)), Some((7, 1)), None, Some((9, 1))];
+    assert_eq!(kinds(&commits), "BICBIITC");
+    // This consumer may have had the first of them from an earlier release.
+    let between = Lsn::of_commit(EPOCH, 1).next();
+    assert!(encoder().load(of_one_stamp(&commits), between, EPOCH).is_err());
+    assert_eq!(messages(&commits, Lsn::of_commit(EPOCH, 2).next()), []);
 }
 
 /// `pg_recvlogical` confirms the highest position that it has written, even within a transaction.

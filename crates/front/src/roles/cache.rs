@@ -199,7 +199,7 @@ impl Roles {
             Some(marks) => {
                 self.host.timeout(STALE_AFTER, self.has_every_revocation(&*marks)).await == Some(true)
             }
-            None => backend.is_in_touch(),
+            None => false,
         };
         if stands { Ok(()) } else { self.confirm().await }
     }

@@ -85,8 +85,7 @@ impl<B: Backend> Session<'_, B> {
     fn begin_changing_roles(&mut self) -> Result<()> {
         self.block.changes_roles = true;
         // Where a role is connected, the tables are there.
-        let sparing = self.backend.notes_mentions().then(crate::roles::mentions::sparing_the_survey);
-        let preparation = || store::preparation().chain(sparing.into_iter().flatten());
+        let preparation = || store::preparation().chain(crate::roles::mentions::sparing_the_survey());
         let preparation = self.access.is_administrator().then(preparation).into_iter().flatten();
         preparation
             .chain([store::next_generation()])

@@ -247,7 +247,7 @@ impl<B: Backend> Session<'_, B> {
             (true, false) => Among::All,
         };
         let (asked, is_dump) = ([grants, settings], self.is_dumping());
-        let details = if asked == [Among::None, Among::None] || !self.backend.takes_database_details() {
+        let details = if asked == [Among::None, Among::None] {
             return Ok(());
         } else if !self.access.is_administrator() {
             self.access.own_details(&asked, is_dump)

@@ -73,7 +73,7 @@ impl<B: Backend> Session<'_, B> {
         let is_changed = self.block.changes.iter().any(|it| it.role.as_deref() == Some(name));
         let mut roles = self.read_roles(&[name.into()], is_changed).await?;
         let Some(role) = roles.remove(name).filter(|role| !role.identity.is_empty()) else { return Ok(()) };
-        if self.backend.notes_mentions() && self.backend.exists(ROLES_DATABASE).await? {
+        if self.backend.exists(ROLES_DATABASE).await? {
             let limit = self.time_limit();
             let survey = pin!(mentions::survey(&mut self.backend, &self.cancel));
             let hint = "The first DROP ROLE after an upgrade reads every database. Send it again, and it goes on from there.";

@@ -110,11 +110,9 @@ impl<B: Backend> Session<'_, B> {
 
     /// A table or a column that has been dropped counts, since its values may have moved to one that has row security.
     async fn check_nothing_closed_since(&mut self, routed: &Routed) -> Result<()> {
-        if self.backend.guards_past() {
-            let then = self.open_tables(routed, routed.terms.as_of).await?;
-            if then.is_subset(&self.open_tables(routed, None).await?) {
-                return Ok(());
-            }
+        let then = self.open_tables(routed, routed.terms.as_of).await?;
+        if then.is_subset(&self.open_tables(routed, None).await?) {
+            return Ok(());
         }
         let message =
             format!("permission denied for the past of database {}, which has row security", routed.database);

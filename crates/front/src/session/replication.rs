@@ -248,7 +248,7 @@ impl<B: Backend> Session<'_, B> {
         if !window.commits.is_empty() {
             stream.bypasses_row_security = Box::pin(self.may_stream_secured_tables()).await?;
         }
-        stream.encoder.load(std::mem::take(&mut window.commits), stream.from, self.now() as u64);
+        stream.encoder.load(std::mem::take(&mut window.commits), stream.from, self.now() as u64)?;
         stream.room.insist(stream.encoder.size_in_bytes());
         Ok(true)
     }

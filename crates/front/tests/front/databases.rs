@@ -41,15 +41,20 @@ pub enum Outage {
     AfterRevoke,
 }
 
-struct LaterMark;
+/// The marks of revokes, as a node finds them in that outage.
+struct Marks(Outage);
 
-impl front::Revocations for LaterMark {
+impl front::Revocations for Marks {
     fn mark(&self, _: u64) -> BoxFuture<'_, ()> {
         async {}.boxed()
     }
 
     fn last_since(&self, generation: u64) -> BoxFuture<'_, u64> {
-        async move { generation + 1 }.boxed()
+        match self.0 {
+            Outage::OfTheirOwner => async move { generation }.boxed(),
+            Outage::CutOff => std::future::pending().boxed(),
+            Outage::AfterRevoke => async move { generation + 1 }.boxed(),
+        }
     }
 }
 
@@ -298,11 +303,7 @@ impl Backend for Databases {
     }
 
     fn revocations(&self) -> Option<Box<dyn front::Revocations>> {
-        (*self.0.outage.lock() == Some(Outage::AfterRevoke)).then(|| Box::new(LaterMark) as _)
-    }
-
-    fn is_in_touch(&self) -> bool {
-        *self.0.outage.lock() != Some(Outage::CutOff)
+        Some(Box::new(Marks((*self.0.outage.lock())?)))
     }
 }
 

@@ -165,7 +165,6 @@ async fn changes_reach_open_sessions_within_seconds() {
     assert!(["57P01", "closed"].contains(&&*ask(&merchant, "SELECT a FROM theirs.public.t").await));
 }
 
-/// This backend leaves no marks of revokes, like a cluster that has yet to finish its upgrade to format 13.
 #[tokio::test]
 async fn cached_rights_outlast_an_outage_but_not_a_cut() {
     use crate::databases::Outage;
@@ -176,6 +175,8 @@ async fn cached_rights_outlast_an_outage_but_not_a_cut() {
     tokio::time::sleep(Duration::from_millis(4500)).await;
     assert_eq!(ask(&merchant, "SELECT count(*) FROM t").await, "0");
     server.databases.lose_roles(Outage::CutOff);
+    // A look at the marks stands for as long as a copy of the roles does.
+    tokio::time::sleep(Duration::from_millis(4500)).await;
     assert_eq!(ask(&merchant, "SELECT count(*) FROM t").await, "40001");
 }
 

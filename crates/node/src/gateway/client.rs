@@ -283,7 +283,7 @@ impl Client {
         };
         Kind::of(&plan).inspect(|&kind| metrics.time(kind, &result, spent + (host.now() - began)));
         let dropped = plan.dropped();
-        if result.is_ok() && !dropped.is_empty() && bucket::format::active() >= 13 {
+        if result.is_ok() && !dropped.is_empty() {
             let secured = dropped.into_iter().map(|shard| self.ask(shard, Task::SecureDrop, false, cancel));
             // The drop has committed, so no failure here may say otherwise.
             Box::pin(host.timeout(ANSWER_DEADLINE, join_all(Vec::from_iter(secured)))).await;
@@ -601,35 +601,11 @@ impl Backend for Client {
     }
 
     fn revocations(&self) -> Option<Box<dyn front::Revocations>> {
-        Some(Box::new(super::revocations::Marks::of(&self.node.shared)?))
+        Some(Box::new(super::revocations::Marks::of(&self.node.shared)))
     }
 
     fn number_transaction(&self) -> Option<std::num::NonZeroU64> {
-        const SINCE_FORMAT: u8 = 13;
-        let next = || self.node.current().numbers.next(self.node.shared.clock.now());
-        (bucket::format::active() >= SINCE_FORMAT).then(next)
-    }
-
-    fn takes_database_details(&self) -> bool {
-        const SINCE_FORMAT: u8 = 13;
-        bucket::format::active() >= SINCE_FORMAT
-    }
-
-    fn notes_mentions(&self) -> bool {
-        const SINCE_FORMAT: u8 = 13;
-        bucket::format::active() >= SINCE_FORMAT
-    }
-
-    fn guards_past(&self) -> bool {
-        const SINCE_FORMAT: u8 = 13;
-        bucket::format::active() >= SINCE_FORMAT
-    }
-
-    fn is_in_touch(&self) -> bool {
-        let incarnation = self.node.current();
-        let live = &incarnation.members.roster().live;
-        let silent = live.keys().filter(|&&node| incarnation.peers.is_silent(node)).count();
-        incarnation.health.check().is_ok() && 2 * silent <= live.len()
+        Some(self.node.current().numbers.next(self.node.shared.clock.now()))
     }
 
     async fn ask_peers(&mut self, inquiry: &Inquiry) -> Vec<Option<Report>> {

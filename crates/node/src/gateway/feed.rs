@@ -3,11 +3,7 @@
 //! A group that does not exist has no owner to promise anything. So the fleet's window ends at a moment that every node's
 //! clock has passed, and the roll of groups is read only after that. `models/feed.py` checks this.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use front::{Cancel, Feed, PATIENCE, Scope, Window, slot_is_lost};
 use futures::future::{BoxFuture, join_all};
@@ -41,19 +37,11 @@ pub struct Reader {
     agrees_next_at: Instant,
     /// How long a window of the fleet should be, once one has been cut short. What other owners send beyond a cut is wasted.
     span: Duration,
-    /// The owners that are known to run this release.
-    upgraded: BTreeSet<IncarnationId>,
 }
 
 impl Reader {
     pub fn new(node: Arc<Incarnations>) -> Self {
-        Self {
-            node,
-            agreed: None,
-            agrees_next_at: Instant::default(),
-            span: Duration::MAX,
-            upgraded: BTreeSet::new(),
-        }
+        Self { node, agreed: None, agrees_next_at: Instant::default(), span: Duration::MAX }
     }
 
     /// `None`, after a pause, if it is worth trying again. Each try goes through the node's present incarnation.
@@ -107,7 +95,7 @@ impl Reader {
         let most_bytes = MOST_BYTES.min(node.shared.front.transit.size_in_bytes() / 8)
             / node.members.roster().live.len().max(1);
         let asked = GroupsWindow { groups: Vec::new(), after, through, patterns, most_bytes };
-        let mut window = of_groups(&node, following.roll.groups(), asked, &mut self.upgraded).await?;
+        let mut window = of_groups(&node, following.roll.groups(), asked).await?;
         node.feeder.rooms.insist(ALWAYS_THERE, window.size_in_bytes()).tie(&mut window);
         self.span = match window.through < through.0 {
             true => Timestamp(window.through).since(after),
@@ -212,34 +200,11 @@ async fn of_shard(node: &Incarnation, name: &Arc<str>, asked: ShardWindow) -> Re
     }
 }
 
-/// An owner of the last release leaves copies, drops and definitions out of its window. Its successor will find them.
-async fn expect_upgraded(
-    node: &Incarnation,
-    owner: IncarnationId,
-    upgraded: &mut BTreeSet<IncarnationId>,
-) -> Result<(), Refusal> {
-    const SINCE_FORMAT: u8 = 13;
-    if bucket::format::active() >= SINCE_FORMAT || owner == node.me || upgraded.contains(&owner) {
-        return Ok(());
-    }
-    let nodes = node.health.within_deadline(protocol::upgrade::unsealed(&node.bucket)).await?;
-    upgraded.extend(nodes.iter().filter(|it| it.reads(SINCE_FORMAT)).map(|it| it.incarnation));
-    if upgraded.contains(&owner) {
-        return Ok(());
-    }
-    let older =
-        nodes.iter().find(|it| it.incarnation == owner && it.formats.is_some()).ok_or(Cause::Moving)?;
-    let message = format!("the fleet's feed is paused until the node at {} has been upgraded", older.address);
-    let hint = "Connect again once every node runs this release. The slot keeps its place.";
-    Err(SqlError::new(SqlState::RETRY, message).with_hint(hint).into())
-}
-
 /// Asks until every group's owner has answered. The window ends where the shortest answer does.
 async fn of_groups(
     node: &Incarnation,
     groups: impl Iterator<Item = GroupId>,
     mut asked: GroupsWindow,
-    upgraded: &mut BTreeSet<IncarnationId>,
 ) -> Result<Window, Refusal> {
     let mut unheard: Vec<(GroupId, Option<IncarnationId>)> = groups.map(|group| (group, None)).collect();
     let (mut commits, mut pause) = (Vec::new(), Duration::ZERO);
@@ -274,13 +239,8 @@ async fn of_groups(
                 }),
             }
         };
-        let owners = Vec::from_iter(by_owner.iter().map(|(&owner, groups)| (owner, groups.len())));
-        let answers = join_all(Vec::from_iter(by_owner.into_iter().map(ask))).await;
-        for ((owner, groups), answer) in owners.into_iter().zip(answers) {
+        for answer in join_all(Vec::from_iter(by_owner.into_iter().map(ask))).await {
             let Changes { window, missed } = answer?;
-            if missed.len() < groups && asked.patterns.iter().any(|it| it != ALWAYS_THERE) {
-                Box::pin(expect_upgraded(node, owner, upgraded)).await?;
-            }
             asked.through = asked.through.min(Timestamp(window.through));
             commits.extend(window.commits);
             unheard.extend(missed);

@@ -1,13 +1,11 @@
 //! The marks by which a node that cannot read the roles learns that its copy of them is too old.
 
-use bucket::{Bucket, Class, envelope, format};
+use bucket::{Bucket, Class, envelope};
 use futures::future::BoxFuture;
 use host::Host;
 use protocol::keys;
 
 use crate::shared::Shared;
-
-const SINCE_FORMAT: u8 = 13;
 
 pub struct Marks {
     host: Host,
@@ -15,10 +13,8 @@ pub struct Marks {
 }
 
 impl Marks {
-    /// `None` while an older node, which would leave no mark, may run.
-    pub fn of(shared: &Shared) -> Option<Self> {
-        let marks = || Self { host: shared.host.clone(), bucket: shared.bucket.for_class(Class::Read) };
-        (format::active() >= SINCE_FORMAT).then(marks)
+    pub fn of(shared: &Shared) -> Self {
+        Self { host: shared.host.clone(), bucket: shared.bucket.for_class(Class::Read) }
     }
 }
 

@@ -27,8 +27,6 @@ const PAUSE: Duration = Duration::from_millis(500);
 const LOADS_AT_ONCE: usize = 4;
 const LOAD_EVERY: Duration = Duration::from_millis(40);
 const REPORT_EVERY: Duration = Duration::from_secs(1);
-/// The first format in which a last slice may bring its index's name.
-const EXPECTS_NAME: u8 = 13;
 
 /// Migration tools hold an advisory lock, which every commit checks.
 pub fn go_in_slices(statements: &[Routed]) -> bool {
@@ -83,8 +81,8 @@ pub async fn define_in_slices(
                 caught_up = job.repeat(Slice::CatchUp).await?;
             }
             let mut last = job.slice(Slice::Finish);
-            if let Some(answer) =
-                caught_up.as_ref().filter(|_| doubt.is_some() && bucket::format::active() >= EXPECTS_NAME)
+            if doubt.is_some()
+                && let Some(answer) = &caught_up
             {
                 last.statement.expect_name(answer);
             }

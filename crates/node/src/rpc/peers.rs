@@ -372,9 +372,7 @@ impl Peers {
     }
 
     pub fn say_alive(&self) {
-        if bucket::format::active() >= 13 {
-            self.tell_all(&Notice::Alive(self.me));
-        }
+        self.tell_all(&Notice::Alive(self.me));
     }
 
     /// Sends our heartbeat to each peer, which is sooner than the bucket would show it, and then stores it.

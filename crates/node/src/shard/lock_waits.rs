@@ -88,7 +88,7 @@ impl LockWaits {
         };
         let (patience, timeout) = (patience_for(part, wanted), timeout_of(part));
         let (began, since, mut next_search) = (self.host.now(), self.host.wall_micros(), DEADLOCK_TIMEOUT);
-        let since = since + if gives_way && pages::active_format() >= 13 { GIVES_WAY } else { 0 };
+        let since = since + if gives_way { GIVES_WAY } else { 0 };
         let waiting = self.shared.front.waits().begin(self.host.random());
         let waiter = Party { process: part.terms.process, transaction: Some(holder.transaction.0) };
         // A survey that showed a deadlock, which the next must confirm.

@@ -312,11 +312,11 @@ impl Placement {
 
     /// A peer is about to begin a handover to us.
     pub fn agree_to_take(&self) -> Result<(), Cause> {
-        let mut agreed_at = self.handovers.underway.agreed_at.lock();
+        let mut has_agreed = self.handovers.underway.has_agreed.lock();
         if self.members.is_leaving() {
             return Err(Cause::Moving);
         }
-        *agreed_at = Some(self.host.now());
+        *has_agreed = true;
         Ok(())
     }
 
@@ -326,16 +326,12 @@ impl Placement {
 
     /// Whether a handover that we agreed to before we began to leave may yet land.
     async fn expects_a_group(&self) -> bool {
-        let Some(agreed_at) = *self.handovers.underway.agreed_at.lock() else { return false };
-        let is_on_its_way = if pages::active_format() >= 13 {
-            let ask = |&node| self.peers.ask_promptly(node, Request::MayGive(self.me));
-            let replies = join_all(self.members.roster().live.keys().map(ask)).await;
-            replies.iter().any(|reply| matches!(reply, Some(Reply::MayGive(true))))
-        } else {
-            // The last release cannot be asked.
-            self.host.now() - agreed_at < SETTLES_IN
-        };
-        is_on_its_way || self.shards.is_inheriting()
+        if !*self.handovers.underway.has_agreed.lock() {
+            return false;
+        }
+        let ask = |&node| self.peers.ask_promptly(node, Request::MayGive(self.me));
+        let replies = join_all(self.members.roster().live.keys().map(ask)).await;
+        replies.iter().any(|reply| matches!(reply, Some(Reply::MayGive(true)))) || self.shards.is_inheriting()
     }
 
     /// Busiest first. Those who listen to a group that has just come may not have found us yet.

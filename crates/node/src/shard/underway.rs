@@ -4,7 +4,7 @@
 //! A giver counts a handover before it looks at its taker's cordon for the last time. So once it has seen the cordon and counts
 //! none, no more can come from it.
 
-use host::{Instant, Map};
+use host::Map;
 use parking_lot::Mutex;
 use protocol::{IncarnationId, Members};
 
@@ -12,8 +12,8 @@ use protocol::{IncarnationId, Members};
 pub struct Underway {
     /// For each taker, how many of ours can no longer be called off.
     outgoing: Mutex<Map<IncarnationId, usize>>,
-    /// When we last agreed to take a group.
-    pub agreed_at: Mutex<Option<Instant>>,
+    /// Whether we have ever agreed to take a group.
+    pub has_agreed: Mutex<bool>,
 }
 
 pub struct Counted<'a>(&'a Underway, IncarnationId);

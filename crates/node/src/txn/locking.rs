@@ -194,11 +194,7 @@ impl Locking {
             let (first_token, renewed_at) = (self.host.random(), self.host.now());
             let (held, rehearsed) = (Vec::with_capacity(plan.parts.len()), Vec::new());
             let mut locks = Locks { locking: self, held, rehearsed, used: false, first_token, renewed_at };
-            if has_rehearsed
-                && behind_rows.is_some()
-                && self.host.now() - began >= INSISTS_AFTER
-                && pages::active_format() >= 13
-            {
+            if has_rehearsed && behind_rows.is_some() && self.host.now() - began >= INSISTS_AFTER {
                 Box::pin(self.insist(plan, progress, &mut locks, cancel)).await?;
             } else if progress.iter().any(|part| part.must_rehearse) {
                 let wait = self.wait(Waiter::First, deadline, progress);

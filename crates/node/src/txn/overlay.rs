@@ -287,11 +287,10 @@ impl Overlays {
             {
                 return Err(Box::pin(self.outdate(shard)).await?);
             }
-            // A whole read must see what the holder wrote. A coordinator of the last release would give 40001 for this.
+            // A whole read must see what the holder wrote.
             Ok(_)
                 if effort.passing.as_ref().is_some_and(|it| it.failure().is_none())
                     && part.interactive.is_none()
-                    && pages::active_format() >= 13
                     && shard.state.lock().history.newest() != pin.base.version =>
             {
                 return Err(Refusal::Outdated);

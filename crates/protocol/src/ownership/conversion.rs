@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use bucket::{Bucket, Created, KEYS_PER_REQUEST, Listed, envelope};
+use bucket::{Bucket, Created, KEYS_PER_REQUEST, Listed, envelope, format};
 use futures::{StreamExt, future::join_all, stream};
 use host::Host;
 
@@ -28,9 +28,15 @@ const LONGEST_BEAT: Duration = Duration::from_secs(6);
 
 /// Comes before the format is raised, since that keeps a node of an earlier build from starting again.
 pub async fn await_conversion_allowed(host: &Host, bucket: &Bucket) {
-    if bucket.get(keys::GROUPS_FOUNDED).await.is_none() {
-        outwait_earlier_builds(host, bucket).await;
+    let stored = bucket.get(format::FORMAT_KEY).await.filter(|it| envelope::is_intact(it));
+    if stored.is_none_or(|it| is_too_old(&it)) && outwait_earlier_builds(host, bucket).await {
+        // One of them may only be paused. It stops when it sees this, or takes up the new format if it can.
+        bucket.put(&keys::bar(format::OLDEST_WRITTEN), envelope::wrap(&())).await;
     }
+}
+
+fn is_too_old(sound: &[u8]) -> bool {
+    envelope::format_of(sound) < format::OLDEST_WRITTEN
 }
 
 /// Converts a bucket of format 9 to 11. It costs one GET once that has been done.
@@ -119,9 +125,7 @@ async fn outwait_earlier_builds(host: &Host, bucket: &Bucket) -> bool {
             |key: &str| matches!(keys::parse_mark(key), Some((node, Some(_))) if !is_gone(node));
         let bodies =
             join_all(marks.iter().filter(|it| is_heartbeat(&it.key)).map(|it| bucket.get(&it.key))).await;
-        Vec::from_iter(
-            bodies.into_iter().flatten().filter(|it| envelope::is_intact(it) && envelope::is_outdated(it)),
-        )
+        Vec::from_iter(bodies.into_iter().flatten().filter(|it| envelope::is_intact(it) && is_too_old(it)))
     };
     let mut before = heartbeats().await;
     if before.is_empty() {
@@ -134,7 +138,8 @@ async fn outwait_earlier_builds(host: &Host, bucket: &Bucket) -> bool {
             return true;
         }
         tracing::warn!(
-            "nodes of an earlier version are running: this one will start once they have all been stopped"
+            "nodes of an earlier version are running: this one will start once they have all been stopped, \
+             or release 0.2.0 has finished their upgrade"
         );
         before = after;
     }

@@ -47,10 +47,6 @@ impl LogRecovery {
     /// The same for all but the `kept` shards' entries. Returns false if it has to be tried again.
     pub async fn trim(&self, sealed: &SealedLog, kept: &BTreeSet<ShardId>) -> bool {
         let (bucket, writer) = (&self.bucket.for_class(Class::Background), sealed.writer);
-        // A node of format 12 takes any point after the first final one to be empty.
-        if bucket::format::active() < 13 {
-            return false;
-        }
         let Ok(newest) = truncation::newest(bucket, writer, sealed.point_number).await else { return false };
         // Before our point, or this could show the segment of someone who is making the next.
         let mut garbage = all_but_seals(bucket, writer, sealed.seal).await;

@@ -11,10 +11,7 @@ use futures::future::join;
 use crate::{
     keys,
     names::{IncarnationId, Position},
-    wal::{
-        entry::{Parcel, seal_body},
-        truncation,
-    },
+    wal::entry::{Parcel, seal_body},
 };
 
 /// What a listing of a log showed.
@@ -23,8 +20,6 @@ pub(super) struct Listing<'a> {
     writer: IncarnationId,
     /// Of what is under each position's own key, and under its copy's.
     sizes: BTreeMap<u64, [Option<u64>; 2]>,
-    /// The writer may have heard of format 13 before we have.
-    has_copies: bool,
 }
 
 impl<'a> Listing<'a> {
@@ -36,8 +31,7 @@ impl<'a> Listing<'a> {
                     Some(listed.size);
             }
         }
-        let has_copies = truncation::has_copies() || sizes.values().any(|[_, copy]| copy.is_some());
-        Self { bucket, writer, sizes, has_copies }
+        Self { bucket, writer, sizes }
     }
 
     pub fn is_free(&self, position: u64) -> bool {
@@ -53,8 +47,7 @@ impl<'a> Listing<'a> {
     }
 
     pub fn free_keys(&self, position: Position) -> impl Iterator<Item = String> + use<> {
-        let keys = self.keys(position).into_iter().take(1 + usize::from(self.has_copies));
-        keys.filter_map(|(key, size)| size.is_none().then_some(key))
+        self.keys(position).into_iter().filter_map(|(key, size)| size.is_none().then_some(key))
     }
 
     fn keys(&self, position: Position) -> [(String, Option<u64>); 2] {
@@ -82,11 +75,11 @@ impl<'a> Listing<'a> {
     /// Returns the batch at `position`, or `None` if it is sealed. A free position gets our seals.
     pub async fn occupy(&self, position: Position) -> Result<Option<Parcel>, Corrupt> {
         let [own, copy] = self.keys(position);
-        let found = if own.1.is_none() && self.has_copies {
+        let found = if own.1.is_none() {
             join(self.occupy_key(own), self.occupy_key(copy)).await
         } else {
             match self.occupy_key(own).await {
-                own @ (Ok(None) | Err(_)) if self.has_copies => (own, self.occupy_key(copy).await),
+                own @ (Ok(None) | Err(_)) => (own, self.occupy_key(copy).await),
                 own => return own,
             }
         };

@@ -222,7 +222,7 @@ impl Compactor {
                 avoided.note_upload(id, bytes, began, self.host.now());
                 // On a full link, the spare would take its time from commits.
                 let has_room = self.host.now() - began <= time_to_upload(bytes);
-                spare = (spared.contains(&bytes) && has_room && truncation::has_copies()).then_some(body);
+                spare = (spared.contains(&bytes) && has_room).then_some(body);
             }
 
             let mut next = TruncationPoint {
@@ -259,12 +259,11 @@ impl Compactor {
             self.named_more.notify_waiters();
             self.snapshotted.lock().forget(&all, position, &rolls.lines);
             let passed = (point.position.0..position.0)
-                .flat_map(|passed| keys::position_and_copy(writer, Position(passed)))
-                .filter(|key| truncation::has_copies() || !keys::is_copy(key));
+                .flat_map(|passed| keys::position_and_copy(writer, Position(passed)));
             let mut garbage: Vec<_> = passed.chain(dropped).collect();
             if point.number > 0 {
                 garbage.push(keys::truncation_point(writer, point.number));
-                garbage.extend(truncation::has_copies().then(|| keys::copy_of_point(writer, point.number)));
+                garbage.push(keys::copy_of_point(writer, point.number));
             }
             let merged = point.rolls.iter().filter(|number| !next.rolls.contains(number));
             garbage.extend(merged.flat_map(|&number| keys::roll(writer, number)));

@@ -12,15 +12,11 @@
 pub(super) enum Object {
     Position,
     Copy,
-    /// A position of format 12, which has no copy.
-    Sole,
 }
 
 impl Object {
     /// In the order of [their keys](crate::keys::position_and_copy).
-    pub fn of_a_position() -> &'static [Self] {
-        if super::truncation::has_copies() { &[Self::Position, Self::Copy] } else { &[Self::Sole] }
-    }
+    pub const OF_A_POSITION: [Self; 2] = [Self::Position, Self::Copy];
 }
 
 /// The stored objects that hold something.
@@ -36,6 +32,6 @@ impl Holders {
     pub fn add(&mut self, object: Object) -> bool {
         self.count += 1;
         self.has_position |= object != Object::Copy;
-        object == Object::Sole || self.count >= 2 && self.has_position
+        self.count >= 2 && self.has_position
     }
 }

@@ -452,7 +452,7 @@ impl Log {
 
     /// How many times each byte that is appended must be uploaded before it is durable.
     pub fn uploads_of_a_batch(&self) -> usize {
-        Object::of_a_position().len()
+        Object::OF_A_POSITION.len()
     }
 
     /// Stops writing for good. Whatever is in flight has an unknown outcome.
@@ -583,9 +583,8 @@ impl Log {
         });
         let written = Written { batch: batch.clone(), prepares, bytes };
         // A position that is sent only to carry an overdue batch may have none after it, to be the second holder.
-        let (objects, copy_carries) = (Object::of_a_position(), demand == 0);
-        let begins_copies =
-            objects.contains(&Object::Copy) && !mem::replace(&mut state.has_sent_a_copy, true);
+        let (objects, copy_carries) = (Object::OF_A_POSITION, demand == 0);
+        let begins_copies = !mem::replace(&mut state.has_sent_a_copy, true);
         if begins_copies {
             state.unmarked = Some(position);
         }
@@ -613,8 +612,8 @@ impl Log {
             }
             let parcel = Parcel::encode(own.clone(), carried);
             let bodies = [parcel.clone(), if copy_carries { parcel } else { own }];
-            let creates = objects.iter().zip(keys::position_and_copy(writer, position)).zip(bodies);
-            let creates = creates.map(|((&object, key), body)| {
+            let creates = objects.into_iter().zip(keys::position_and_copy(writer, position)).zip(bodies);
+            let creates = creates.map(|((object, key), body)| {
                 log.create(position, object, key, body).inspect(|()| {
                     if begins_copies {
                         let _ = log.shows_copies.set(());

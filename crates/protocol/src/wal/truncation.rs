@@ -186,16 +186,9 @@ async fn read_either(bucket: &Bucket, listed: &[Listed]) -> Result<Option<Trunca
     damage.map_or(Ok(None), Err)
 }
 
-/// Whether points and batches have copies. Format 12 has none.
-pub(crate) fn has_copies() -> bool {
-    bucket::format::active() >= 13
-}
-
 /// For whoever has created the point with this `body`.
 pub(crate) async fn store_copy(bucket: &Bucket, writer: IncarnationId, number: u64, body: Bytes) {
-    if has_copies() {
-        bucket.put(&keys::copy_of_point(writer, number), body).await;
-    }
+    bucket.put(&keys::copy_of_point(writer, number), body).await;
 }
 
 /// Whether no point comes after this one, which we have read or stored before the call.

@@ -322,14 +322,7 @@ impl Definer<'_> {
             guise: Default::default(),
         };
         if let Some(written) = path {
-            stored::search_path::check_can_keep(written)?;
-            let names = self.local_path(written)?;
-            stored::search_path::set_path(
-                &self.catalog,
-                &mut function,
-                &names,
-                self.runner.connection.context().user(),
-            )?;
+            stored::search_path::set_path(&mut function, &self.local_path(written)?);
         }
 
         function.check_results_can_be_deduced()?;

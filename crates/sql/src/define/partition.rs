@@ -69,7 +69,6 @@ impl Definer<'_> {
     }
 
     pub(super) fn attach(&mut self, parent: Id, id: Id, written: &WrittenBound) -> Result<()> {
-        self.publish_new_ancestors()?;
         let (above, table) = (self.catalog.table(parent), self.catalog.table(id));
         let bound = self.bound(above, written)?;
         if table.parent().is_some() {
@@ -222,7 +221,7 @@ impl Definer<'_> {
         let inherited = std::mem::take(&mut table.partitioning.inherited);
         table.triggers.retain(|trigger| inherited.iter().all(|(own, _)| *own != trigger.id));
         table.partitioning.parent = None;
-        self.publish_new_ancestors()
+        Ok(())
     }
 
     /// A partition's columns change only together with its parent's.

@@ -13,7 +13,7 @@ use crate::{
     ALWAYS_THERE,
     bind::finish,
     catalog::{Id, Relation},
-    feed::{Event, Lineage, Published},
+    feed::{Event, Published},
     namespace::SYSTEM_SCHEMAS,
     run::Inputs,
     sqlite::layout,
@@ -62,12 +62,6 @@ impl Definer<'_> {
                     .iter()
                     .flatten()
                     .try_for_each(|it| self.list_member(&mut publication, it, true).map(drop))?;
-            }
-            Change::Rename(_) if !publication.is_of_fleet() && !Lineage::is_recorded() => {
-                return Err(SqlError::unsupported(
-                    "renaming a publication during an upgrade",
-                    "Run bucketbound upgrade --finish first.",
-                ));
             }
             Change::Rename(new) => publication.name = self.free_for_publication(new)?,
             Change::Set(parameters) => {
@@ -118,7 +112,7 @@ impl Definer<'_> {
 
     /// Traces come after all publications.
     fn leave_trace(&mut self, publication: &Publication) {
-        if Lineage::is_recorded() && !publication.is_of_fleet() {
+        if !publication.is_of_fleet() {
             self.catalog.publications.push(publication.trace());
         }
     }
@@ -235,11 +229,6 @@ impl Definer<'_> {
             event.note(&mut self.runner.connection.context().owed.rows)?;
         }
         Ok(())
-    }
-
-    /// For a table that is being attached or detached.
-    pub(super) fn publish_new_ancestors(&self) -> Result<()> {
-        if Lineage::is_recorded() { Ok(()) } else { self.publish_event(Event::Repartitioned) }
     }
 
     /// After a table has come under row security.

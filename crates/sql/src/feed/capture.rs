@@ -173,7 +173,7 @@ impl Published {
     pub fn describe_all(catalog: &Catalog) -> Result<Vec<u8>> {
         let mut captured = Captured::default();
         for table in catalog.tables.iter().filter(|table| !table.is_partitioned()) {
-            Self::new(catalog, table, true).map_or(Ok(()), |it| it.describe(&mut captured, true))?;
+            Self::new(catalog, table, true).map_or(Ok(()), |it| it.describe(&mut captured))?;
         }
         Ok(captured.pieces().concat())
     }
@@ -296,17 +296,15 @@ impl Published {
         if !captured.described.iter().rev().any(|last| *last == (self.id, self.digest)) {
             captured.described.retain(|(table, _)| *table != self.id);
             captured.described.push((self.id, self.digest));
-            self.describe(captured, Lineage::is_recorded())?;
+            self.describe(captured)?;
         }
         Ok(())
     }
 
-    fn describe(&self, captured: &mut Captured, with_lineage: bool) -> Result<()> {
+    fn describe(&self, captured: &mut Captured) -> Result<()> {
         captured.add(DESCRIPTION, self.id, |body| {
             body.extend(&self.description);
-            if with_lineage {
-                body.extend(&self.lineage);
-            }
+            body.extend(&self.lineage);
         })
     }
 

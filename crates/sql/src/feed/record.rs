@@ -52,12 +52,6 @@ pub struct Lineage {
     pub declared: u64,
 }
 
-impl Lineage {
-    pub fn is_recorded() -> bool {
-        pages::active_format() >= 13
-    }
-}
-
 #[derive(Serialize, Deserialize)]
 pub struct DescribedColumn {
     pub name: String,

@@ -315,7 +315,7 @@ impl Lack {
         }
         let read = BTreeSet::from_iter(shortage.untold().into_iter().flatten().map(|(_, (id, _))| *id));
         let uses = std::mem::take(&mut self.uses).only(|id| *id == shortage.sequence || read.contains(id));
-        if let Some(uses) = uses.filter(|_| pages::active_format() >= 13) {
+        if let Some(uses) = uses {
             shortage.want = Want::Provided(shortage.want.clone().into(), uses);
         }
         std::mem::take(self).shortage.map(|shortage| (index + 1 - shortage.calls.len(), shortage))

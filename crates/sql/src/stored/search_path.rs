@@ -14,7 +14,6 @@ use values::{Result, SqlError, quote_identifier};
 use crate::scan::split_names;
 
 pub const SEARCH_PATH: &str = "search_path";
-const FIRST_FORMAT_WITH_NAMES: u8 = 13;
 
 fn spell<'n>(names: impl IntoIterator<Item = &'n str>) -> String {
     let list = names.into_iter().map(quote_identifier).reduce(|list, next| format!("{list}, {next}"));
@@ -86,47 +85,19 @@ pub fn check_order_is_moot(catalog: &Catalog, code: &str, path: &[Id]) -> Result
             format_args!(
                 "choosing between a temporary and a lasting \"{name}\" in a function that was stored in format 12"
             ),
-            "Finish the upgrade, and define the function again with CREATE OR REPLACE.",
+            "Define the function again with CREATE OR REPLACE.",
         )),
         None => Ok(()),
     }
 }
 
-/// For the entries of a SET clause. An id cannot stand for each caller's own schema.
-pub fn check_can_keep(written: &[String]) -> Result<()> {
-    if pages::active_format() < FIRST_FORMAT_WITH_NAMES && written.iter().any(|name| name == "$user") {
-        return Err(SqlError::unsupported(
-            "\"$user\" in a function's search_path, in format 12,",
-            "Finish the upgrade.",
-        ));
-    }
-    Ok(())
-}
-
-/// Gives a function that `user` defines these names as its path.
-pub fn set_path(catalog: &Catalog, function: &mut Function, names: &[String], user: &str) -> Result<()> {
-    if pages::active_format() >= FIRST_FORMAT_WITH_NAMES {
-        function.settings.insert(0, (SEARCH_PATH.into(), spell(names.iter().map(String::as_str))));
-    } else {
-        let is_missing = |name: &&String| {
-            !["", "$user", PG_TEMP].contains(&name.as_str()) && catalog.find_schema(name).is_none()
-        };
-        if let Some(name) = names.iter().find(is_missing) {
-            return Err(SqlError::unsupported(
-                format_args!("the missing schema \"{name}\" in a function's search_path, in format 12,"),
-                "Create the schema first, or finish the upgrade.",
-            ));
-        }
-        function.path_ids = Some(catalog.path_of(names, user, None).into());
-    }
-    Ok(())
+/// Gives a function these names as its path.
+pub fn set_path(function: &mut Function, names: &[String]) {
+    function.settings.insert(0, (SEARCH_PATH.into(), spell(names.iter().map(String::as_str))));
 }
 
 /// Comes before a schema is renamed or dropped, while ids still stand for the names that were written.
 pub fn keep_paths_by_name(catalog: &mut Catalog) {
-    if pages::active_format() < FIRST_FORMAT_WITH_NAMES {
-        return;
-    }
     for at in 0..catalog.defined.len() {
         let Some(function) = catalog.defined[at].as_function() else { continue };
         let all = Vec::from_iter(clauses(catalog, function).map(|(name, value)| (name.into(), value.into())));

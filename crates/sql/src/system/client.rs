@@ -34,7 +34,7 @@ pub const BUILTINS: &[Builtin] = &[
     define("txid_current", &[], Int8, transaction_number),
 ];
 
-/// No row has an `xmin` to compare this with. Until its cluster is upgraded, a transaction has no number of its own.
+/// No row has an `xmin` to compare this with. A transaction that its backend has not numbered gets one from its time.
 fn transaction_number(context: &mut Context, _: &[Value]) -> Result<Value> {
     let Numbers { process, transaction } = context.client()?.numbers;
     let made_up = context.env.transaction_time << 11 | i64::from(process % 2048);

@@ -357,9 +357,7 @@ impl Target {
 
     /// Comes before a database's uploads, so that nodes find those if they overtake us and we are then killed.
     pub(super) async fn begin(&self, shard: &ShardId, epoch: Epoch) {
-        if bucket::format::active() >= 13 {
-            self.bucket.put(&begun_key(shard, epoch), Bytes::new()).await;
-        }
+        self.bucket.put(&begun_key(shard, epoch), Bytes::new()).await;
     }
 
     /// For a run that has been overtaken. Nodes need no staged manifest, and would take hours to find them.
