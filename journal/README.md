@@ -98,6 +98,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [Clauses that were ignored, and checks that PostgreSQL makes](checks-that-postgres-makes.md) | current |
 | sql | [Definitions, catalogs and names, held to PostgreSQL's](definitions-and-names.md) | current |
 | sql | [Which refusals to remove first](fewer-refusals.md) | current |
+| sql | [Functions that nobody marked, in reports](functions-that-nobody-marked.md) | current |
 | sql | [Holding our answers to a real PostgreSQL's](holding-answers-to-postgres.md) | current |
 | sql | [Joins in a form that SQLite can index](joins-that-sqlite-can-index.md) | current |
 | sql | [Enums, domains, functions and temporary tables, made of what was there](made-of-what-was-there.md) | current |
@@ -214,7 +215,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
 | sql | [A function's cursor replaces an open one of its name](bug-a-functions-cursor-replaces-its-namesake.md) | open |
 | sql | [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md) | open |
-| sql | [A loop called its query's functions too early](bug-a-loop-called-its-functions-too-early.md) | open |
 | sql | [Two merchants' oids can overlap](bug-small-differences-that-give-no-error.md) | open |
 | sql | [The catalogs and grants are wrong in some details](bug-the-catalogs-and-grants-are-wrong-in-details.md) | open |
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
@@ -443,6 +443,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A lone COPY outgrew its spool](bug-a-lone-copy-outgrew-its-spool.md) | fixed |
 | sql | [A constant array of any length became a list](bug-a-long-constant-array-became-a-list.md) | fixed |
 | sql | [A concurrent index or a validation ended in doubt](bug-a-long-definition-ended-in-doubt.md) | fixed |
+| sql | [A loop called its query's functions too early](bug-a-loop-called-its-functions-too-early.md) | fixed |
 | sql | [A member's trigger missed what a later part of its WITH inserted](bug-a-members-trigger-missed-a-later-insert.md) | fixed |
 | sql | [A name that the scanner missed was found in the wrong merchant](bug-a-missed-name-hit-another-merchant.md) | fixed |
 | sql | [`upper` and `ILIKE` on a `name` knew letters beyond ASCII](bug-a-name-knew-letters-beyond-ascii.md) | fixed |
@@ -502,6 +503,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [Small wrong answers in grouping, defaults, domains and checks](bug-small-wrong-answers-in-queries-and-writes.md) | fixed |
 | sql | [Functions were called too often, and triggers' writes went unnoticed](bug-stored-code-met-its-own-statement.md) | fixed |
 | sql | [Text was compared under another type's collation](bug-text-was-compared-as-another-type.md) | fixed |
+| sql | [The binder took a client's strings for its own SQL](bug-the-binder-took-strings-for-sql.md) | fixed |
 | sql | [The change feed sent an upsert's rows twice](bug-the-feed-sent-an-upsert-twice.md) | fixed |
 | sql | [The oid of a type was looked up in another merchant's catalog](bug-the-oid-of-a-type-was-read-in-another-merchant.md) | fixed |
 | sql | [Without its qualifier, a statement was another one](bug-the-scanner-rewrote-statements.md) | fixed |

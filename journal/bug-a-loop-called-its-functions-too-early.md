@@ -1,6 +1,6 @@
 # A loop called its query's functions too early
 
-Kind: bug. Area: sql. Status: open.
+Kind: bug. Area: sql. Status: fixed.
 
 An independent test, run by a model, left this as a lead, and a comparison with PostgreSQL 15 confirmed it.
 
@@ -13,17 +13,24 @@ An independent test, run by a model, left this as a lead, and a comparison with 
 
 **Test.** `answers/cases/loops.sql`.
 
-## What is left
+## The other calls
 
-All calls still come first if SQLite makes one of them, or if what follows the gathering needs the query's snapshot:
+That fix left every call that SQLite makes: in `WHERE`, `CASE`, a subquery, a view, `WITH` or `UNION`, and `nextval` anywhere. Two more finds had the same cause. `currval` beside `nextval` was gathered with the early columns, and stood still. And a loop `FOR UPDATE` ran for rows that its body had deleted, which PostgreSQL passes over.
 
-- The call is in a subquery, a view, `WITH`, `CASE`, `coalesce`, `AND`, `OR`, `ANY` or `ALL`, or a field is taken from its result.
-- It is in `WHERE`, unless the query only picks rows of one table and has a call in its select list too.
-- The query has `UNION`, `DISTINCT` or `OFFSET`, sorts by a column's number, or tries an advisory lock.
-- The call is an argument of a `STABLE` or `IMMUTABLE` function. At first the latter waited too, and an independent test, run by a model, had one see the body's writes.
+| Option | Why not, or why |
+|---|---|
+| Keep SQLite's scan open while the body runs | The scan would see the body's writes, which is a worse wrong answer |
+| Refuse a loop whose body changes a table that its calls have read | It refuses `WHERE balance(id) > 0` with a body that posts to that account, which is right today |
+| Make every call late | A call in a join or a subquery decides which rows there are |
+| **Make more calls late, and watch the rest** | Chosen. Nothing is refused unless the difference could show |
 
-So do `nextval`, and a function of one query in SQL that is alone in the select list.
+A loop's query is now planned as such. Sequence calls, `CASE`, `coalesce`, `AND` and `OR` in its select list wait for their batch, as does the `WHERE` of one table, and a key may be a column's number.
 
-We considered refusing a loop whose body changes a table that its calls have read. That would refuse common loops that are right, where each turn concerns another row. We did not build it.
+`stored/unfetched.rs` notes each other call, draw and row lock under the number of its row. If the body changes a table that calls have read, those that fall due are made again and must give the same results. That doubles their cost, only in such loops, and past 50,000 calls the loop is refused instead. An effect for a row that is not due is refused once the body meets it or leaves.
+A call that SQLite makes before its first row, as under a sort, counts as due at once: PostgreSQL does the same whenever its plan sorts.
 
-**Test.** `known_bug_a_loop_makes_the_calls_of_rows_that_it_never_fetches`.
+A loop or a cursor that locks hears of each changed row, so `UPDATE` and `DELETE` take their general paths while it has rows left. A handler that undoes a change takes it back. With `LIMIT`, PostgreSQL would fetch a further row in place of a lost one, so that is refused.
+
+**What it meets.** Repeated calls run with the caller's rights, inside the same statement, so replays, the feed and failover see nothing new. They may not write. A `COMMIT` fetches all that is left, so a paused frame has the same stored form. Locked rows of partitions are named by their root.
+
+**Test.** The last two cases of `answers/cases/loops.sql`, in which 44 requests got other answers before.

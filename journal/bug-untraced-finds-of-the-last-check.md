@@ -6,8 +6,8 @@ Independent tests of bf7107f3 and of the fixes after it, run by models, saw thes
 
 | What happened | Lead |
 |---|---|
-| In `FOR r IN SELECT nextval('s'), f(currval('s')) FROM t`, each call of `f` got the same value | a3d88760 does it too. The arguments are gathered apart from the other columns |
-| A `FOR UPDATE` loop ran its body for rows that the body had deleted | All rows are gathered first |
+Independent tests of bf7107f3 and of the fixes after it, run by models, saw these. Most were seen once. No fix has been tried, and none has a test.
+
 | `information_schema.columns` named columns that the role had no grant on | |
 | A lost segment that held `pg_access` stopped every `DROP DATABASE` | |
 | `backup --shallow` left a record that had been cut short, and `verify` then failed | Only a full run mends records |

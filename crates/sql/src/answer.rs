@@ -258,12 +258,6 @@ impl Answer {
         Ok(Self { rows: buffer.into(), ..self.clone() })
     }
 
-    /// Adds a row to an answer that has one column, of text.
-    pub fn push_line(&mut self, line: String) {
-        let row = Self::one_row(self.command, Arc::default(), &[Some(line.into())]).rows;
-        (self.rows, self.count) = ([&self.rows[..], &row].concat().into(), self.count + 1);
-    }
-
     /// The rows of all these answers to one query, of which there is at least one.
     pub fn joined(parts: &[Self]) -> Self {
         let rows = Vec::from_iter(parts.iter().map(|part| &part.rows[..])).concat().into();

@@ -13,7 +13,7 @@ use values::{Result, SqlError, Value};
 
 use crate::{
     plan::{Construct, Direct, Scalar},
-    sqlite::{context::STEPS_PER_ROW, names},
+    sqlite::context::STEPS_PER_ROW,
 };
 
 /// The outline of an expression.
@@ -59,7 +59,7 @@ impl Fold {
         match self {
             Self::Constant(scalar) => match &**scalar {
                 Scalar::Direct(direct) => may_fail(direct),
-                Scalar::Query(sql, _) => sql.text.contains(names::PREFIX),
+                Scalar::Query(sql, _) => sql.calls_back,
             },
             Self::Of(Form::Computed, operands) => operands[0].may_fail(),
             Self::Of(_, operands) => {

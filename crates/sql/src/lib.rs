@@ -44,6 +44,7 @@ mod owed;
 mod parse;
 mod permit;
 mod plan;
+mod plan_format;
 mod privileges;
 mod program;
 mod rights;

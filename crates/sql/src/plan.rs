@@ -55,6 +55,8 @@ pub struct Plan {
     /// It calls a VOLATILE function that reads a table, and so sees writes that are later than the statement.
     pub reads_afresh: bool,
     pub is_volatile: bool,
+    /// It calls a volatile function that is built in.
+    pub is_random: bool,
     /// The tables that it reads other than through such a function.
     pub snapshot_reads: Vec<Id>,
     /// Its text holds a constant whose meaning depends on the time zone.
@@ -82,6 +84,8 @@ pub enum Calls {
     IfReadToTheEnd,
     FirstRowOnly,
     Uncertain,
+    /// It could be planned only by taking VOLATILE functions for STABLE ones, so they may neither write nor be [random](Plan::is_random).
+    Steady,
 }
 
 /// What it reads of the catalogs through a view or a function, where the session cannot see which database it asks about.
@@ -94,6 +98,12 @@ pub enum HiddenCatalogs {
 }
 
 impl Plan {
+    /// Whether it, or a member of its WITH, is an INSERT, UPDATE, DELETE or MERGE.
+    pub fn changes_rows(&self) -> bool {
+        let Work::Steps(members, last) = &self.work else { return false };
+        members.iter().map(|it| &it.step).chain([last]).any(|it| matches!(it, Step::Write(_)))
+    }
+
     pub fn holds_tree(&self) -> bool {
         matches!(self.work, Work::Define(_))
     }
@@ -144,6 +154,7 @@ pub struct Explained {
     pub plan: Plan,
     /// For EXPLAIN ANALYZE.
     pub runs: bool,
+    pub format: crate::plan_format::PlanFormat,
     pub entries: Vec<Labelled>,
 }
 
@@ -195,6 +206,12 @@ pub struct Sql {
     pub slots: Vec<Slot>,
     /// Whether it calls a sequence function.
     pub draws: bool,
+    /// Whether a second run may give other rows, or have effects.
+    pub is_volatile: bool,
+    /// Whether it calls any function of ours, and so may fail.
+    pub calls_back: bool,
+    /// Whether it calls stored code that is VOLATILE or gives rows.
+    pub may_have_effects: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

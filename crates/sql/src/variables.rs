@@ -154,6 +154,8 @@ pub struct Variables<'a> {
     pub transitions: &'a [Transition],
     /// The statement is a trigger's condition, whose names were found when the trigger was made.
     pub is_of_definition: bool,
+    /// It is the query of a FOR loop.
+    pub feeds_loop: bool,
 }
 
 /// A trigger's OLD TABLE or NEW TABLE.

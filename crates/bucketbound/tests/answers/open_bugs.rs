@@ -3,18 +3,6 @@
 use crate::written::differs;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "TABLE log")]
-async fn known_bug_a_loop_makes_the_calls_of_rows_that_it_never_fetches() {
-    differs(
-        "CREATE TABLE log (n int)\n\
-         CREATE FUNCTION note(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN INSERT INTO log VALUES (n); RETURN n; END $$\n\
-         DO $$ DECLARE r int; BEGIN FOR r IN SELECT n FROM generate_series(1, 3) n WHERE note(n) > 0 LOOP EXIT; END LOOP; END $$\n\
-         TABLE log",
-    )
-    .await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "SELECT opened(2)")]
 async fn known_bug_a_functions_cursor_replaces_its_namesake() {
     differs(

@@ -458,12 +458,7 @@ impl<B: Backend> Session<'_, B> {
             && let Some(sent) = self.block.analyzing_since.take()
         {
             let (pages, waited) = answer.fetched.as_deref().copied().unwrap_or_default();
-            answer.push_line(format!("Pages Fetched: {pages}"));
-            answer.push_line(format!("Bucket Wait: {:.3} ms", waited.as_secs_f64() * 1000.0));
-            answer.push_line(format!(
-                "Execution Time: {:.3} ms",
-                (self.front.host.now() - sent).as_secs_f64() * 1000.0
-            ));
+            answer.add_measurements(pages, waited, self.front.host.now() - sent);
         }
         if let Some(Fetch { prepared, is_untyped: true, .. }) = &fetch {
             prepared.fix_types(

@@ -258,13 +258,13 @@ async fn a_role_sees_and_signals_only_its_own_sessions() {
             "22012",
             4,
         ),
-        (format!("SELECT pg_terminate_backend(pid) {others} ORDER BY backend_start LIMIT 1"), "0A000", 4),
+        (format!("SELECT pg_terminate_backend(pid) {others} ORDER BY backend_start LIMIT 1"), "t", 3),
         (
             format!("SELECT pg_terminate_backend(pid) FROM (SELECT pid {others} ORDER BY pid LIMIT 1) one"),
             "t",
-            3,
+            2,
         ),
-        (format!("SELECT count(*) FROM (SELECT pg_terminate_backend(pid) {others}) ended"), "2", 1),
+        (format!("SELECT count(*) FROM (SELECT pg_terminate_backend(pid) {others}) ended"), "1", 1),
     ];
     for (query, told, left) in steps {
         assert_eq!(ask(merchant, &query).await, told);

@@ -49,3 +49,28 @@ async fn tracked_statements_are_counted_by_their_templates_and_only_so_many() {
     wire.check("Q SELECT pg_stat_statements_reset() AS a", "T(a:2278) D() C(SELECT 1) Z(I)").await;
     wire.check(count, "T(a:16) D(f) C(SELECT 1) Z(I)").await;
 }
+
+#[tokio::test]
+async fn what_analyze_measures_is_inside_the_one_document() {
+    let (_server, mut wire) = Server::with_table().await;
+    let mut document = async |format: &str, oid: u32| {
+        wire.send(&format!("Q EXPLAIN (ANALYZE, FORMAT {format}) SELECT * FROM t WHERE a > 1")).await;
+        let reply = wire.receive_until_ready(1).await;
+        let rest = reply.strip_prefix(&format!("T(QUERY PLAN:{oid}) D(")).expect(&reply);
+        let document = rest.strip_suffix(") C(EXPLAIN) Z(I)").expect(&reply);
+        assert!(!document.contains(") D("), "{reply}");
+        document.to_owned()
+    };
+    let json: serde_json::Value = serde_json::from_str(&document("JSON", 114).await).unwrap();
+    assert_eq!(json[0]["Plan"]["Actual Rows"], 0);
+    assert!(json[0]["Execution Time"].is_number() && json[0]["Pages Fetched"].is_number(), "{json}");
+    let xml = document("XML", 142).await;
+    assert!(xml.contains("<Index-Cond>(a &gt; ?)</Index-Cond>"), "{xml}");
+    assert!(xml.ends_with("</Execution-Time>\n  </Query>\n</explain>"), "{xml}");
+    let yaml = document("YAML", 25).await;
+    assert!(
+        yaml.starts_with("- Plan:\n    Actual Rows: 0\n    Node Type: \"Select\"\n    Plans:\n      - "),
+        "{yaml}"
+    );
+    assert!(yaml.lines().last().unwrap().starts_with("  Execution Time: "), "{yaml}");
+}

@@ -78,6 +78,7 @@ impl Binder<'_> {
     pub(super) fn aggregate_or_window(&mut self, call: &Call) -> Result<Typed> {
         self.combines_rows = true;
         let value = self.aggregate_or_window_by_ranks(call)?;
+        self.scope().spanning.push(value.sql.clone());
         let is_rank = matches!(value.ty, Type::Enum(_)) && ["min", "max"].contains(&&*call.name);
         Ok(if is_rank { self.unranked(value.clone(), value.ty) } else { value })
     }

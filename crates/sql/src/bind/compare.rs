@@ -30,11 +30,25 @@ const ORDERS: [&str; 4] = ["<", "<=", ">", ">="];
 const MAX_LISTED: usize = 5000;
 
 impl Binder<'_> {
+    /// An extension's operator that we lack is refused, and not called missing.
+    fn find_operator(&self, name: &str, left: Type, right: Type) -> Result<Function> {
+        values::operator(name, Some(left), right).or_else(|error| {
+            let takes_text =
+                [left, right].iter().all(|&ty| values::can_cast(ty, Type::Text, Coercion::Implicit));
+            match values::Extension::of_text_operator(name) {
+                Some(extension) if takes_text && self.catalog.extension(extension).is_some() => {
+                    refuse(format_args!("the operator {name} of {extension}"))
+                }
+                _ => Err(error),
+            }
+        })
+    }
+
     pub(super) fn operator(&mut self, left: Typed, name: &str, right: Typed) -> Result<Typed> {
         if left.is_locator != right.is_locator {
             left.check_is_value().and(right.check_is_value())?;
         }
-        let function = values::operator(name, Some(left.ty), right.ty)?;
+        let function = self.find_operator(name, left.ty, right.ty)?;
         if left.alias.or(right.alias).is_some() && function.result == Type::Text {
             return self.function(name, vec![left, right]);
         }
@@ -355,7 +369,7 @@ impl Binder<'_> {
             ty if let Some(element) = ty.element() => element,
             _ => fail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side"),
         };
-        let function = values::operator(name, Some(operand.ty), element)?;
+        let function = self.find_operator(name, operand.ty, element)?;
         if function.result != Type::Bool {
             fail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
         }

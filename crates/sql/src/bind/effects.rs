@@ -23,7 +23,9 @@ impl Binder<'_> {
         for member in query.members {
             is_cut_short |= stops_early(&member.query, &eager);
             if writing(&member.query.body).is_none()
-                && (self.may_have_effects(&member.query) || reads(&member.query, &eager))
+                && (self.may_have_effects(&member.query)
+                    || self.feeds_loop() && member.query.has(super::interpreted::uses_sequence)
+                    || reads(&member.query, &eager))
             {
                 eager.push(member);
             }

@@ -245,7 +245,8 @@ impl Binder<'_> {
 
     fn operator_name(&self, operator: &BinaryOperator) -> Result<String> {
         let homes = || {
-            ["citext", "hstore"].map(|name| self.catalog.schema_name(self.catalog.extension(name)?.schema))
+            ["citext", "hstore", "pg_trgm"]
+                .map(|name| self.catalog.schema_name(self.catalog.extension(name)?.schema))
         };
         match operator {
             BinaryOperator::PGCustomBinaryOperator(parts) => match &parts[..] {

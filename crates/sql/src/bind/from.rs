@@ -475,7 +475,7 @@ impl Binder<'_> {
             &mut Joining { is_join: true, keeps_order: false, is_lateral: false, locks: Vec::new() },
         )?;
         let column = |(at, field): (usize, &Field)| {
-            format!(", {} AS {}", field.value.sql, crate::sqlite::layout::column(table, at))
+            format!(", {} AS {}", field.value.sql, crate::sqlite::draft::column(table, at))
         };
         Ok(format!("(SELECT 0 AS rowid{} FROM {sql})", join(fields.iter().enumerate().map(column), "")))
     }

@@ -415,8 +415,12 @@ impl Binder<'_> {
                 _ => None,
             });
         }
+        // SQLite would work it out only once.
+        let may_move = ["currval", "lastval"].contains(&name)
+            && self.variables.is_some()
+            && (self.scope().clause == Clause::Outputs || self.writes || self.calls_volatile_code());
         let sql = call(
-            if builtin.has_effects { names::BUILTIN_VOLATILE } else { names::BUILTIN },
+            if builtin.has_effects || may_move { names::BUILTIN_VOLATILE } else { names::BUILTIN },
             name,
             &arguments,
         );

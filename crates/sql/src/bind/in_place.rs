@@ -14,7 +14,7 @@ use super::{
 use crate::{
     catalog::{Index, IndexKind},
     plan::{Direct, InPlace, Scalar, Slot, Write, WriteKind},
-    sqlite::{layout, names},
+    sqlite::{draft, names},
 };
 
 /// SQLite lets a function have 1,000 arguments.
@@ -93,13 +93,13 @@ impl<'a> Binder<'a> {
         let first = assignment.stored.iter().min();
         let set = |at: &usize| {
             let row = if Some(at) == first { format!(", {row}") } else { String::new() };
-            format!("{} = {}({at}{row})", layout::column(table, *at), names::NEW_VALUE)
+            format!("{} = {}({at}{row})", draft::column(table, *at), names::NEW_VALUE)
         };
         let (set, Alone { source, filter, .. }) = (join(assignment.stored.iter().map(set), ", "), &alone);
         let is_it = self
             .equal(values(table, STORED, &writer.locator), values(table, Place::Input(0), &writer.locator))?;
         Ok(Some(InPlace {
-            sql: finish(&format!("UPDATE {} AS {source} SET {set}{filter}", layout::table(table))),
+            sql: finish(&format!("UPDATE {} AS {source} SET {set}{filter}", draft::table(table))),
             inputs: inputs.into_iter().collect(),
             values: new,
             whole: rows(table, &is_it),

@@ -4,14 +4,14 @@
 //! conditions on its other columns: `FROM (SELECT id, debit(id) FROM accounts) s WHERE id = 2` debits one account.
 //! So its WHERE has marks, and each of those columns says how it is spelt there. The reader keeps its own condition too.
 
-use std::{collections::BTreeMap, ops::Range, rc::Rc};
+use std::{collections::BTreeMap, rc::Rc};
 
 use values::{Result, Volatility};
 
 use super::{
     Binder, Field, SQL_BYTES_PER_STEP, Typed,
     joins::{alias, aliases, is_of, replace_whole},
-    postponed::outer_columns,
+    postponed::columns_in,
     scope::{Clause, Scope},
 };
 use crate::{plan::Calls, sqlite::names};
@@ -79,17 +79,6 @@ impl Field {
 fn field_in<'s>(scope: &'s Scope, sql: &str) -> Option<&'s Field> {
     let mut fields = scope.names.relations.iter().flat_map(|relation| &relation.fields);
     fields.find(|field| account::spend(1).is_ok() && field.value.sql == sql)
-}
-
-/// Where it reads a column of an entry of FROM. That of a lateral entry is a cell of the shelf.
-fn columns_in(sql: &str) -> impl Iterator<Item = Range<usize>> {
-    outer_columns(sql).into_iter().map(|place| {
-        let before = sql[..place.start].strip_suffix('(').and_then(|it| it.strip_suffix(names::CELL));
-        match before.and_then(|before| Some((before, sql[place.end..].find(')')?))) {
-            Some((before, bracket)) => before.len()..place.end + bracket + 1,
-            None => place,
-        }
-    })
 }
 
 pub fn is_one_column(sql: &str) -> bool {

@@ -312,7 +312,7 @@ impl<'a> Binder<'a> {
         // SQLite would leave it out if its value is not used.
         if takes_locks(function) {
             value.volatility = value.volatility.max(Volatility::Volatile);
-            self.note(value.volatility);
+            self.volatility = self.volatility.max(value.volatility);
         }
         let only_calls = value.direct.as_ref().is_some_and(crate::plan::Direct::only_calls);
         let folded = match function.volatility {

@@ -67,14 +67,14 @@ impl<'a> Binder<'a> {
             return Err(SqlError::unsupported(what, "Write it as one query, in LANGUAGE sql."));
         }
         let own = match function.volatility {
-            'v' => Volatility::Effectful,
+            'v' if !self.are_calls_steady => Volatility::Effectful,
             'i' if self.is_outline => Volatility::Immutable,
             _ => Volatility::Stable,
         };
         self.used.push(Part { relation: object.id, column: None });
         self.interpreted.push(object.id);
         self.need_function(object);
-        self.note(own);
+        self.volatility = self.volatility.max(own);
         Ok(own)
     }
 
@@ -142,7 +142,8 @@ impl<'a> Binder<'a> {
 
     fn value_of_call(&mut self, routine: Routine, own: Volatility, arguments: Vec<Typed>, ty: Type) -> Typed {
         self.constants.defer();
-        let callback = if own.is_volatile() { names::STORED_VOLATILE } else { names::STORED };
+        let callback =
+            if has_volatile(self.catalog, &[routine.id]) { names::STORED_VOLATILE } else { names::STORED };
         let (sql, volatility) =
             (call(callback, &routine.symbol(), &arguments), own.max(most_volatile(&arguments)));
         Typed {
@@ -278,14 +279,26 @@ impl<'a> Binder<'a> {
             (clauses.members.is_empty() && clauses.limit.is_none() && select.filter.is_none())
                 && !super::sets::has_sets(select.group_by)
                 && matches!(select.from, [only] if only.joins.is_empty() && is_function(&only.relation));
+        let keys = Vec::from_iter(clauses.order.iter().map(|key| &key.expr).chain(select.group_by));
+        let calls_any = select.outputs.iter().any(|item| self.may_have_effects(item)) || self.feeds_loop();
+        let numbers = keys
+            .iter()
+            .map(|key| if calls_any { self.written_integer(key) } else { Ok(None) })
+            .collect::<Result<Vec<_>>>()?;
         let may_write = |part: Met| matches!(part, Met::Expr(Expr::Function(call)) if self.may_mean(&call.name, |it| it.volatility == 'v' || it.returns.is_row()));
-        if !select.outputs.iter().any(|item| item.has(may_write)) {
-            return Ok(None);
-        }
         let is_volatile = |part: Met| {
             may_write(part)
+                || uses_sequence(part)
                 || matches!(part, Met::Expr(Expr::Function(call)) if self.functions_named(&call.name).any(reads_afresh))
         };
+        // A loop's body comes between the rows, so any such call must wait if it can.
+        let feeds_loop = self.feeds_loop();
+        let has_late_outputs =
+            select.outputs.iter().any(|item| item.has(may_write) || feeds_loop && item.has(is_volatile));
+        let has_late_tests = feeds_loop && select.filter.is_some_and(|it| it.has(is_volatile));
+        if !has_late_outputs && !has_late_tests {
+            return Ok(None);
+        }
         let late = Vec::from_iter(select.outputs.iter().map(|item| item.has(is_volatile)));
         let items = || {
             select
@@ -295,20 +308,35 @@ impl<'a> Binder<'a> {
                 .filter(|(_, is_late)| **is_late)
                 .filter_map(|(item, _)| named(item))
         };
-        let is_key = |key: &Expr| match syntax::unparenthesized(key) {
+        // A star would change what the numbers mean.
+        let is_early = |number: i64| {
+            let before = usize::try_from(number).ok().and_then(|count| select.outputs.get(..count));
+            before.is_some_and(|it| {
+                !it.is_empty() && !late[it.len() - 1] && it.iter().all(|it| labelled(it).is_some())
+            })
+        };
+        let is_key = |(key, number): (&&Expr, &Option<i64>)| match syntax::unparenthesized(key) {
+            _ if let Some(number) = number => !is_early(*number),
             Expr::Identifier(key) => items().any(|(name, _)| name == syntax::name(key)),
             key => matches!(key, Expr::Value(_)) || key.has(is_volatile),
         };
         let is_in_subquery = |part: Met| matches!(part, Met::Query(inner) if inner.has(is_volatile));
+        let is_lazy = |expr: &Expr| {
+            expr.has(|part| keeps_operands(part) && matches!(part, Met::Expr(it) if it.has(is_volatile)))
+        };
+        let has_fields = |part: Met| matches!(part, Met::Expr(Expr::CompoundFieldAccess { .. }));
+        // No part of it can be worked out ahead, but for a loop all of it is worked out late from columns.
+        let can_move_whole = |expr: &Expr| {
+            feeds_loop && select.group_by.is_empty() && self.needs_only_its_row(expr) && !expr.has(has_fields)
+        };
         let must_stay = |expr: &Expr| {
             system::spans_rows(self.catalog, expr)
-                || expr
-                    .has(|part| keeps_operands(part) && matches!(part, Met::Expr(it) if it.has(is_volatile)))
+                || (is_lazy(expr) && !can_move_whole(expr))
                 || expr.has(is_in_subquery)
         };
         if clauses.members.iter().any(|member| super::write::writing(&member.query.body).is_some())
             || (select.distinct || !select.distinct_on.is_empty() || clauses.offset.is_some())
-            || clauses.order.iter().map(|key| &key.expr).chain(select.group_by).any(is_key)
+            || keys.iter().zip(&numbers).any(is_key)
             || items().any(|(_, expr)| must_stay(expr))
         {
             return Ok(None);
@@ -320,7 +348,11 @@ impl<'a> Binder<'a> {
                 .partition(|it| streams && it.has(is_volatile) && self.needs_only_its_row(it));
         // What stays in the query is worked out for the rows that those conditions reject too, so it must be only columns.
         let is_tested_late = !conditions.is_empty();
-        let stays = |expr: &Expr| if is_tested_late { !is_name(expr) } else { expr.has(is_volatile) };
+        if !has_late_outputs && !is_tested_late {
+            return Ok(None);
+        }
+        let stays =
+            |is_whole: bool| move |expr: &Expr| if is_whole { !is_name(expr) } else { expr.has(is_volatile) };
         let (mut inner, mut outputs, mut operands) = (query.clone(), Vec::new(), Vec::new());
         let SetExpr::Select(select) = &mut *inner.body else { unreachable!("it was matched above") };
         if is_tested_late {
@@ -330,13 +362,14 @@ impl<'a> Binder<'a> {
                 right: Box::new(right),
             };
             select.selection = early.into_iter().reduce(both);
-            conditions.iter_mut().for_each(|it| take_operands(it, &mut operands, stays));
+            conditions.iter_mut().for_each(|it| take_operands(it, &mut operands, stays(true)));
         }
         for (item, _) in select.projection.iter_mut().zip(late).filter(|(_, is_late)| *is_late) {
             let Some((name, mut expr)) = named(item).map(|(name, expr)| (name, expr.clone())) else {
                 return Ok(None);
             };
-            take_operands(&mut expr, &mut operands, stays);
+            let is_whole = is_tested_late || is_lazy(&expr);
+            take_operands(&mut expr, &mut operands, stays(is_whole));
             *item = aliased(Expr::value(ast::Value::Null), format!("late {}", outputs.len()));
             outputs.push((name, expr));
         }
@@ -352,7 +385,10 @@ impl<'a> Binder<'a> {
         let is_table = |it: Named| {
             let found =
                 syntax::object_name(it.name).ok().and_then(|name| self.catalog.find(&name, &self.path));
-            it.arguments.is_none() && matches!(found, Some(catalog::Relation::Table(_)))
+            match it.arguments {
+                None => matches!(found, Some(catalog::Relation::Table(_))),
+                Some(_) => self.feeds_loop() && self.functions_named(it.name).next().is_none(),
+            }
         };
         let fits = |(item, &is_late): (&SelectItem, &bool)| {
             labelled(item)
@@ -365,6 +401,10 @@ impl<'a> Binder<'a> {
                 && clauses.locks.is_empty())
             && (select.group_by.is_empty() && select.having.is_none())
             && select.outputs.iter().zip(late).all(fits)
+    }
+
+    pub(super) fn feeds_loop(&self) -> bool {
+        self.variables.is_some_and(|it| it.variables.feeds_loop)
     }
 
     /// Whether it needs neither other rows nor its statement's snapshot.
@@ -516,6 +556,12 @@ impl<'a> Binder<'a> {
             ..self.value_of_call(instance(object, function, &arguments)?.0, own, arguments, Type::Text)
         }))
     }
+}
+
+/// Whether it is a call whose result depends on the draws before it.
+pub(super) fn uses_sequence(part: Met) -> bool {
+    let Met::Expr(Expr::Function(call)) = part else { return false };
+    syntax::qualified(&call.name).is_ok_and(|(_, name)| ["nextval", "currval", "lastval"].contains(&&*name))
 }
 
 /// What a call means, whose arguments have been cast for it.

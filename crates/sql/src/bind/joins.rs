@@ -21,7 +21,7 @@ use crate::{
 
 /// A condition repeats its guards, so there must be few, and short.
 const MAX_GUARDS: usize = 8;
-const MAX_GUARD_BYTES: usize = 500;
+const MAX_GUARD_BYTES: usize = 700;
 
 /// The entries of one FROM, and the conditions on them.
 #[derive(Default)]
@@ -103,7 +103,7 @@ pub fn alias(entry: &str) -> &str {
     entry.rsplit(' ').next().unwrap_or_default()
 }
 
-/// The aliases whose columns it reads. A string constant can only add to them.
+/// The aliases whose columns it reads.
 pub fn aliases(sql: &str) -> BTreeSet<&str> {
     let words = sql.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '.');
     let is_alias = |word: &&str| word.strip_prefix('s').is_some_and(|number| number.parse::<u32>().is_ok());
@@ -595,12 +595,11 @@ fn has_rowid(table: &Table) -> bool {
     table.primary_key().is_none()
 }
 
-/// Replaces `old` outside string constants, and not where it is the start of a longer alias.
+/// Replaces `old`, but not where it is the start of a longer alias.
 pub fn replace_whole(text: &str, old: &str, new: &str) -> String {
-    let (mut replaced, mut copied, mut seen, mut quotes) = (String::new(), 0, 0, 0);
+    let (mut replaced, mut copied) = (String::new(), 0);
     for (at, _) in text.match_indices(old) {
-        quotes += text[std::mem::replace(&mut seen, at)..at].matches('\'').count();
-        if quotes % 2 == 0 && !text[at + old.len()..].starts_with(|next: char| next.is_ascii_digit()) {
+        if !text[at + old.len()..].starts_with(|next: char| next.is_ascii_digit()) {
             replaced.extend([&text[copied..at], new]);
             copied = at + old.len();
         }

@@ -48,7 +48,7 @@ impl Meanings {
         }
         for view in catalog.all_queries().filter(|view| reach.takes_in(catalog, view)) {
             all.add(catalog, (view.id, usize::MAX), &view.name, |binder| {
-                binder.view_sources = &view.sources;
+                (binder.view_sources, binder.are_calls_steady) = (&view.sources, true);
                 let query = binder.subquery(&*syntax::query(&view.query)?)?;
                 Ok((query.sql(), query.values().iter().map(Typed::declared).collect()))
             });
@@ -150,11 +150,7 @@ impl Reach {
     }
 }
 
-/// Leaves out what is in double quotes, unless that is in a string. No name of SQLite's has a quote in it.
+/// Leaves out what is in double quotes.
 fn without_names(sql: &str) -> String {
-    let piece = |(at, piece): (usize, &str)| match at % 2 {
-        0 => piece.split('"').step_by(2).collect(),
-        _ => format!("'{piece}'"),
-    };
-    sql.split('\'').enumerate().map(piece).collect()
+    sql.split('"').step_by(2).collect()
 }

@@ -3,7 +3,7 @@
 //!
 //! SQLite is trusted to scan, join, sort, group and compare, and with nothing else. Every other
 //! operator, cast and function is a call back into `values`. What we write is fully parenthesised,
-//! uses names of our own making, and holds no text of the client's but string constants.
+//! and the client's strings and names in it are [masked](draft), so that a search of it finds only what we wrote.
 
 mod aggregate;
 mod barrier;
@@ -92,7 +92,7 @@ use crate::{
     },
     rights::{Authority, Demands},
     schema::Schema,
-    sqlite::{layout, names},
+    sqlite::{draft, layout, names},
     syntax::{self, clauses, precheck, refuse},
     system::Alias,
 };
@@ -148,7 +148,7 @@ impl Typed {
     }
 
     pub fn constant(value: Value, ty: Type) -> Self {
-        let sql = layout::literal(&ty.to_cell(&value)).unwrap_or_else(|| {
+        let sql = draft::literal(&ty.to_cell(&value)).unwrap_or_else(|| {
             let read = values::cast(Type::Text, ty, Typmod::NONE, values::Coercion::Explicit);
             let symbol = read.expect("text can be cast to anything").symbol();
             format!(
@@ -202,7 +202,7 @@ impl Typed {
 }
 
 fn string(text: &str) -> String {
-    layout::literal(&values::Cell::Text(text.into())).expect("text has a literal")
+    draft::literal(&values::Cell::Text(text.into())).expect("text has a literal")
 }
 
 fn join<T: AsRef<str>>(parts: impl IntoIterator<Item = T>, separator: &str) -> String {
@@ -214,13 +214,18 @@ fn join<T: AsRef<str>>(parts: impl IntoIterator<Item = T>, separator: &str) -> S
     joined
 }
 
-/// Numbers the slots of a whole statement.
+/// Numbers the slots of a whole statement, and spells out its strings and names.
 pub fn finish(draft: &str) -> Sql {
     let draft = unread::prune(draft);
     let mut pieces = draft.split('$');
     let mut text = String::from(pieces.next().unwrap_or_default());
     let (mut slots, mut numbers) = (Vec::new(), Map::default());
     for piece in pieces {
+        if let Some((letter, rest)) = draft::unmask(piece) {
+            text.push(letter);
+            text.push_str(rest);
+            continue;
+        }
         let length = piece.find(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
         let (marker, rest) = piece.split_at(length.unwrap_or(piece.len()));
         let number = *numbers.entry(marker).or_insert_with(|| {
@@ -235,7 +240,16 @@ pub fn finish(draft: &str) -> Sql {
         });
         write!(text, "?{number}{rest}").expect("a string takes any text");
     }
-    Sql { draws: text.contains(names::BUILTIN_VOLATILE), text: pages::Text::new(&text), slots }
+    let calls_back = draft.contains(names::PREFIX);
+    let calls = |any: &[&str]| calls_back && any.iter().any(|name| draft.contains(name));
+    Sql {
+        text: pages::Text::new(&text),
+        slots,
+        draws: calls(&[names::BUILTIN_VOLATILE]),
+        is_volatile: calls(&[names::CALL_VOLATILE, names::BUILTIN_VOLATILE, names::SKIPS, names::STORED]),
+        calls_back,
+        may_have_effects: calls(&[names::STORED_VOLATILE, names::STORED_ROWS]),
+    }
 }
 
 pub struct Binder<'a> {
@@ -325,6 +339,9 @@ pub struct Binder<'a> {
     /// The function of each call that is interpreted.
     interpreted: Vec<Id>,
     calls: Calls,
+    /// See [`Calls::Steady`].
+    are_calls_steady: bool,
+    is_random: bool,
     /// How many of `reads` are over before the first of those calls.
     finished_reads: usize,
     /// Whether stored code may write between one row's calls and the next's, so that each call's reads must be seen.
@@ -454,6 +471,8 @@ impl<'a> Binder<'a> {
             variables: None,
             interpreted: Vec::new(),
             calls: Calls::Exact,
+            are_calls_steady: false,
+            is_random: false,
             finished_reads: 0,
             writes_between_rows: false,
             may_call_first: false,
@@ -488,6 +507,11 @@ impl<'a> Binder<'a> {
             hidden_catalogs: HiddenCatalogs::None,
             copied: None,
         }
+    }
+
+    /// For a view's query, which is only checked. Each statement that reads it finds out what it can do with its calls.
+    pub fn checking_view(self) -> Self {
+        Self { are_calls_steady: true, ..self }
     }
 
     /// For the query that fills a new table or a materialized view.
@@ -611,13 +635,13 @@ pub fn plan(
     tree: &Arc<Tree>,
     arguments: &[Argument],
 ) -> Result<Plan> {
-    let mut binder = Binder::new(&schema.catalog, path, arguments)?;
-    binder.authority = Some(authority);
+    let binder =
+        || Ok(Binder { authority: Some(authority), ..Binder::new(&schema.catalog, path, arguments)? });
     let &Tree::Explain(ref explained, options) = &**tree else {
-        return Ok(plan_with(binder, schema, tree)?.0);
+        return Ok(plan_somehow(binder, schema, tree)?.0);
     };
-    binder.labelled = Some(Vec::new());
-    let (mut plan, entries) = plan_with(binder, schema, explained)?;
+    let labelling = || Ok(Binder { labelled: Some(Vec::new()), ..binder()? });
+    let (mut plan, entries) = plan_somehow(labelling, schema, explained)?;
     let (columns, runs) = ([options.column()], options.runs);
     Ok(Plan {
         parameters: plan.parameters.clone(),
@@ -641,6 +665,7 @@ pub fn plan(
         table_locks: if runs { plan.table_locks.clone() } else { Vec::new() },
         reads_afresh: false,
         is_volatile: plan.is_volatile,
+        is_random: plan.is_random,
         snapshot_reads: plan.snapshot_reads.clone(),
         reads_in_zone: plan.reads_in_zone,
         sets_sequence: runs && plan.sets_sequence,
@@ -652,7 +677,7 @@ pub fn plan(
         reads_among_calls: plan.reads_among_calls.clone(),
         call_sites: plan.call_sites,
         calls: plan.calls,
-        work: Work::Explain(Box::new(Explained { plan, runs, entries })),
+        work: Work::Explain(Box::new(Explained { plan, runs, format: options.format, entries })),
     })
 }
 
@@ -665,12 +690,32 @@ pub fn plan_inside<'a>(
     variables: &'a Taking<'a>,
 ) -> Result<Plan> {
     syntax::refuse_any(&[(matches!(**tree, Tree::Explain(..)), "EXPLAIN in stored code")])?;
-    let binder = Binder {
-        variables: Some(variables),
-        authority: Some(authority),
-        ..Binder::new(&schema.catalog, path, &[])?
+    let binder = || {
+        Ok(Binder {
+            variables: Some(variables),
+            authority: Some(authority),
+            writes_between_rows: variables.variables.feeds_loop,
+            ..Binder::new(&schema.catalog, path, &[])?
+        })
     };
-    Ok(plan_with(binder, schema, tree)?.0)
+    Ok(plan_somehow(binder, schema, tree)?.0)
+}
+
+/// Few functions are marked, and most that are VOLATILE only compute. So a statement that is refused gets a second try as if they
+/// were STABLE, and is refused as it runs if one turns out not to be.
+fn plan_somehow<'a>(
+    binder: impl Fn() -> Result<Binder<'a>>,
+    schema: &Schema,
+    tree: &Arc<Tree>,
+) -> Result<(Plan, Vec<Labelled>)> {
+    let is_refusal = |error: &values::SqlError| error.state == values::SqlState::NOT_SUPPORTED;
+    match plan_with(binder()?, schema, tree) {
+        Err(refusal) if is_refusal(&refusal) && schema.has_stored_code => {
+            plan_with(Binder { are_calls_steady: true, ..binder()? }, schema, tree)
+                .map_err(|error| if is_refusal(&error) { refusal } else { error })
+        }
+        planned => planned,
+    }
 }
 
 fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(Plan, Vec<Labelled>)> {
@@ -767,6 +812,7 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         reads_afresh: !binder.reads_afresh.is_empty()
             || interpreted::has_volatile(binder.catalog, &binder.interpreted),
         is_volatile: binder.volatility.is_volatile(),
+        is_random: binder.is_random,
         snapshot_reads,
         reads_in_zone: binder.reads_in_zone,
         sets_sequence: binder.sets_sequence,
@@ -778,7 +824,7 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         reads_among_calls: binder.reads[binder.finished_reads..].into(),
         reads: binder.reads,
         call_sites: binder.interpreted.len(),
-        calls: binder.calls,
+        calls: if binder.are_calls_steady { Calls::Steady } else { binder.calls },
         types: fields.iter().flatten().map(|field| field.value.ty).collect(),
         writes: writes || binder.notifies || matches!(work, Work::Define(_)),
         only_notifies: binder.notifies && !writes,

@@ -4,7 +4,8 @@ use sqlparser::ast::{Expr, OrderByExpr, OrderByOptions, OrderBySort, UnaryOperat
 use values::{Result, SqlError, Type, Value, Volatility, fail};
 
 use super::{
-    Binder, Field, Typed, aggregate::Window, clauses::foreign, expression::negated_number, join, query::Query,
+    Binder, Field, Typed, aggregate::Window, clauses::foreign, expression::negated_number, join,
+    postponed::inputs_of, query::Query,
 };
 use crate::{
     plan::Direct,
@@ -82,7 +83,7 @@ pub fn order_clause(keys: &[SortKey]) -> String {
 
 fn draws_out_of_order() -> SqlError {
     SqlError::unsupported(
-        "this use of a sequence, or of a signal, in a query that sorts",
+        "this use of a volatile function in a query that sorts",
         "Sort in a subquery, and call the function outside it.",
     )
 }
@@ -125,19 +126,17 @@ impl Binder<'_> {
 
     /// PostgreSQL numbers rows in their sorted order, and SQLite would as it finds them.
     fn draw_after_sorting(&mut self, mut query: Query, order: &[SortKey], draws: &[usize]) -> Result<Query> {
-        let values = query.values();
+        let spanning = std::mem::take(&mut self.scope().spanning);
+        let mut late = Vec::new();
         for &at in draws {
-            // Only what reads nothing of the row can be moved out of its query.
-            if values[at].direct.is_none() {
-                return Err(draws_out_of_order());
-            }
-            query.outputs[at].value.sql = "NULL".into();
+            late.push((
+                at,
+                inputs_of(&query.outputs[at].value.sql, &spanning).ok_or_else(draws_out_of_order)?,
+            ));
         }
         // SQLite keeps this order, because `wrap` gives a volatile query a limit.
         query.rest += &order_clause(order);
-        let mut sorted = self.wrap(query);
-        draws.iter().for_each(|&at| sorted.outputs[at].value = values[at].clone());
-        Ok(Query { closed: true, ..sorted })
+        Ok(Query { closed: true, ..self.work_out_later(query, late) })
     }
 
     /// The output that a key names by its number.

@@ -12,7 +12,10 @@ use super::{
     join,
     joins::{self, reads_a_row, replace_whole},
 };
-use crate::{catalog::Table, sqlite::layout};
+use crate::{
+    catalog::Table,
+    sqlite::{draft, layout},
+};
 
 /// SQLite takes 500 terms in one chain.
 const MOST_TERMS: usize = 400;
@@ -58,14 +61,14 @@ impl Binder<'_> {
     /// What stands in a FROM for a table's rows.
     pub(super) fn rows_of(&mut self, table: &Table, is_only: bool) -> Result<String> {
         if is_only || !table.is_partitioned() || self.is_outline {
-            return Ok(layout::table(table));
+            return Ok(draft::table(table));
         }
         self.catalog.downwards(table).into_iter().for_each(|partition| self.note_indexes(partition));
         self.union_of(table, &[])
     }
 
     fn union_of(&self, table: &Table, limits: &[Limit]) -> Result<String> {
-        let columns = join((0..table.columns.len()).map(|at| layout::column(table, at)), ", ");
+        let columns = join((0..table.columns.len()).map(|at| draft::column(table, at)), ", ");
         let (mut terms, mut pending) = (Vec::new(), vec![(table, String::from("1"))]);
         while let Some((table, condition)) = pending.pop() {
             let partitions = if table.is_partitioned() {
@@ -79,7 +82,7 @@ impl Binder<'_> {
                 } else {
                     "CAST(0 AS INTEGER)"
                 };
-                let (id, name) = (table.id, layout::table(table));
+                let (id, name) = (table.id, draft::table(table));
                 let term = format!(
                     "SELECT {columns}, {rowid} AS rowid, {id} AS {PARTITION_ID} FROM {name} WHERE {condition}"
                 );
@@ -103,7 +106,7 @@ impl Binder<'_> {
 
     /// `texts` are the SQL of the FROM and the WHERE that have just been bound.
     pub(super) fn prune_partitions(&mut self, texts: &mut [&mut String]) -> Result<()> {
-        const MOST_BYTES: usize = 400;
+        const MOST_BYTES: usize = 600;
         const MOST_LIMITS: usize = 6;
         for at in 0..self.joins.entries.len() {
             let entry = &self.joins.entries[at];

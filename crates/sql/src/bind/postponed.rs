@@ -1,11 +1,12 @@
-//! Subqueries among the outputs of a query that is sorted and limited. PostgreSQL runs them for the rows that it returns.
+//! Outputs that are worked out after sorting: volatile calls, and subqueries in a query that is also limited. PostgreSQL runs those for the rows that it returns.
 //! SQLite would for each row that is among the best so far, which for the newest few of a table is every row.
 
 use std::ops::Range;
 
 use values::Type;
 
-use super::{Binder, Field, SQL_BYTES_PER_STEP, Typed, query::Query, scope::Kind};
+use super::{Binder, Field, SQL_BYTES_PER_STEP, Typed, joins::reads_a_row, query::Query, scope::Kind};
+use crate::sqlite::names;
 
 /// SQLite allows a query 2,000.
 const MOST_COLUMNS: usize = 500;
@@ -36,6 +37,35 @@ pub fn outer_columns(sql: &str) -> Vec<Range<usize>> {
     columns.into_iter().filter(|(source, _)| !defined.contains(source)).map(|(_, place)| place).collect()
 }
 
+/// Where it reads a column of an entry of FROM. That of a lateral entry is a cell of the shelf.
+pub fn columns_in(sql: &str) -> impl Iterator<Item = Range<usize>> {
+    outer_columns(sql).into_iter().map(|place| {
+        let before = sql[..place.start].strip_suffix('(').and_then(|it| it.strip_suffix(names::CELL));
+        match before.and_then(|before| Some((before, sql[place.end..].find(')')?))) {
+            Some((before, bracket)) => before.len()..place.end + bracket + 1,
+            None => place,
+        }
+    })
+}
+
+/// The parts of an output that only its own query can work out: its columns, and those aggregates and windows that are
+/// `spanning`. `None` if one could be a subquery's.
+pub fn inputs_of(sql: &str, spanning: &[String]) -> Option<Vec<Range<usize>>> {
+    let mut places = Vec::from_iter(columns_in(sql));
+    for part in spanning {
+        account::charge(sql.len() / SQL_BYTES_PER_STEP);
+        for (at, _) in sql.match_indices(part) {
+            if !reads_a_row(part) && sql[..at].contains("SELECT ") {
+                return None;
+            }
+            places.push(at..at + part.len());
+        }
+    }
+    places.sort_by_key(|place| (place.start, std::cmp::Reverse(place.end)));
+    places.dedup_by(|inner, outer| inner.start < outer.end);
+    (places.len() <= MOST_COLUMNS).then_some(places)
+}
+
 impl Binder<'_> {
     /// The query gives the columns that those outputs read, and another works them out from its rows.
     #[inline(never)]
@@ -57,27 +87,37 @@ impl Binder<'_> {
             return query;
         }
         let mut outputs = query.outputs.clone();
+        query.rest += if is_fenced { "" } else { " OFFSET 0" };
+        let outer = self.work_out_later(query, late);
+        outputs.iter_mut().zip(outer.outputs).for_each(|(field, seen)| field.value = seen.value);
+        Query { outputs, closed: true, ..outer }
+    }
+
+    /// Reads the query through another, which works out the `late` outputs from these parts of their SQL.
+    pub(super) fn work_out_later(
+        &mut self,
+        mut query: Query,
+        late: Vec<(usize, Vec<Range<usize>>)>,
+    ) -> Query {
+        let values = query.values();
         for (at, places) in &late {
-            let Field { value, stand_in, .. } = &outputs[*at];
-            query.outputs[*at].value.sql = stand_in.unwrap_or_default().into();
+            query.outputs[*at].value.sql = query.outputs[*at].stand_in.unwrap_or("NULL").into();
             // Any type will do that has no collation, since the column keeps its own.
             let column = |place: &Range<usize>| {
-                Field::new("", Typed::new(value.sql[place.clone()].into(), Type::Int8))
+                Field::new("", Typed::new(values[*at].sql[place.clone()].into(), Type::Int8))
             };
             query.outputs.extend(places.iter().map(column));
         }
-        query.rest += if is_fenced { "" } else { " OFFSET 0" };
         let mut outer = self.wrap(query);
-        let mut columns = outer.outputs.split_off(outputs.len()).into_iter();
+        let mut columns = outer.outputs.split_off(values.len()).into_iter();
         for (at, places) in late {
-            let (sql, mut moved, mut copied) = (&outputs[at].value.sql, String::new(), 0);
+            let (sql, mut moved, mut copied) = (&values[at].sql, String::new(), 0);
             for (place, column) in places.into_iter().zip(&mut columns) {
                 moved.extend([&sql[copied..place.start], &column.value.sql]);
                 copied = place.end;
             }
-            outer.outputs[at].value.sql = moved + &sql[copied..];
+            outer.outputs[at].value = Typed { sql: moved + &sql[copied..], ..values[at].clone() };
         }
-        outputs.iter_mut().zip(outer.outputs).for_each(|(field, seen)| field.value = seen.value);
-        Query { outputs, closed: true, ..outer }
+        outer
     }
 }

@@ -10,7 +10,7 @@ use crate::{
     catalog::{Id, Name, Part, Table},
     naming::{PUBLIC, PUBLIC_ALIAS},
     plan::{Direct, Slot},
-    sqlite::layout,
+    sqlite::draft,
     syntax,
 };
 
@@ -95,8 +95,8 @@ impl Place<'_> {
         let column = table.columns.get(position);
         let ty = column.map_or(values::Type::Int8, |column| column.ty);
         let value = match self {
-            Self::Source(alias) => Typed::new(format!("{alias}.{}", layout::column(table, position)), ty),
-            Self::Bare => Typed::new(layout::column(table, position), ty),
+            Self::Source(alias) => Typed::new(format!("{alias}.{}", draft::column(table, position)), ty),
+            Self::Bare => Typed::new(draft::column(table, position), ty),
             Self::Input(first) => Typed::slot(Slot::Input(first + position, ty), ty),
         };
         let typmod = column.map(|column| column.typmod).unwrap_or_default();
@@ -343,6 +343,8 @@ pub struct Scope {
     pub common_partition: Option<Vec<String>>,
     /// The SQL of each aggregate that has a volatile argument.
     pub volatile_aggregates: Vec<String>,
+    /// The SQL of every aggregate and window function.
+    pub spanning: Vec<String>,
     pub reach: Option<super::reach::Reach>,
     /// The SQL of each window function so far whose argument is worked out only on the row that it reaches.
     pub reached: Vec<String>,
@@ -365,6 +367,7 @@ impl Scope {
             alive_if: Vec::new(),
             common_partition: None,
             volatile_aggregates: Vec::new(),
+            spanning: Vec::new(),
             reach: None,
             reached: Vec::new(),
             windows: Vec::new(),

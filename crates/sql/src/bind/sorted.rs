@@ -67,14 +67,12 @@ impl Binder<'_> {
 
 /// Whether an entry of FROM that follows this text means the same at the front.
 fn can_be_overtaken(before: &str) -> bool {
-    let (mut depth, mut quote, mut outermost) = (0, None, String::new());
+    let (mut depth, mut outermost) = (0, String::new());
     for letter in before.chars() {
-        match (quote, letter) {
-            (Some(open), _) => quote = (open != letter).then_some(open),
-            (None, '\'' | '"') => quote = Some(letter),
-            (None, '(') => depth += 1,
-            (None, ')') => depth -= 1,
-            (None, _) => outermost.extend((depth == 0).then_some(letter)),
+        match letter {
+            '(' => depth += 1,
+            ')' => depth -= 1,
+            _ => outermost.extend((depth == 0).then_some(letter)),
         }
     }
     depth == 0 && !["CROSS JOIN", "RIGHT JOIN", "FULL JOIN"].iter().any(|join| outermost.contains(join))

@@ -141,6 +141,7 @@ pub fn trigger_condition(catalog: &Catalog, table: &Table, text: &str) -> Result
             conflict: Conflict::Error,
             transitions: &[],
             is_of_definition: true,
+            feeds_loop: false,
         },
         uses: Default::default(),
         takes_row: false,

@@ -11,7 +11,7 @@ use values::Result;
 
 use super::{SQL_BYTES_PER_STEP, clauses::Select, query::Query, sets::has_sets};
 
-/// No constant holds a dollar. After the first come the source, the output's position, and what may stand in for it.
+/// After the first come the source, the output's position, and what may stand in for it.
 const OPEN: &str = "/*$<";
 const CLOSE: &str = "/*$>*/";
 /// How the name of a member of a WITH begins, before its number.
@@ -52,7 +52,7 @@ fn readers(sql: &str) -> Map<&str, Option<&str>> {
     readers
 }
 
-/// The numbers of the source and of the output, for each that is read. A string constant can only add to them.
+/// The numbers of the source and of the output, for each that is read.
 fn read_outputs(sql: &str) -> Set<(&str, &str)> {
     let places = sql.match_indices(".c").chain(sql.match_indices(".value, "));
     let source =

@@ -41,7 +41,7 @@ pub fn most_volatile<'t>(values: impl IntoIterator<Item = &'t Typed>) -> Volatil
 pub fn unrepeatable(place: &str) -> SqlError {
     SqlError::unsupported(
         format_args!("a volatile function {place}"),
-        "Call the function in a subquery in FROM, and use its column here.",
+        "Call the function in a subquery in FROM, and use its column here. If it is your own and only reads, declare it STABLE.",
     )
 }
 
@@ -80,6 +80,7 @@ pub fn conjuncts(expr: &Expr) -> Vec<&Expr> {
 
 impl Binder<'_> {
     pub(super) fn note(&mut self, volatility: Volatility) {
+        self.is_random |= volatility.is_volatile();
         self.volatility = self.volatility.max(volatility);
     }
 
@@ -91,7 +92,7 @@ impl Binder<'_> {
         let outer = std::mem::replace(&mut self.volatility, Volatility::Immutable);
         let bound = bind(self);
         let inner = self.volatility;
-        self.note(outer);
+        self.volatility = inner.max(outer);
         Ok((bound?, inner))
     }
 

@@ -26,7 +26,7 @@ use crate::{
     plan::{Late, Member, NewRows, OnConflict, Slot, Sql, Step, Work, Write, WriteKind},
     rights::{Allowed, Kind},
     schema::Schema,
-    sqlite::{layout, names},
+    sqlite::{draft, layout, names},
     syntax::{self, refuse, refuse_any},
 };
 
@@ -241,7 +241,7 @@ impl<'a> Binder<'a> {
                 let rows = self.matching(Change::of_delete(delete)?)?;
                 let is_unseen = rows.returning.is_none()
                     && schema.writer(rows.target.table.id, &self.path)?.children.is_empty();
-                let name = layout::table(rows.target.table);
+                let name = draft::table(rows.target.table);
                 let delete =
                     |Alone { source, filter, .. }| finish(&format!("DELETE FROM {name} AS {source}{filter}"));
                 at_once = rows.alone.filter(|_| is_unseen).map(delete);
@@ -391,10 +391,8 @@ impl<'a> Binder<'a> {
             join(layout::locator(table).into_iter().map(|at| STORED.value(table, at).collated()), ", ");
         let list =
             join(fields.iter().map(|field| &*field.value.sql).chain(fields.is_empty().then_some("1")), ", ");
-        let query = finish(&format!(
-            "SELECT {list} FROM {} t WHERE {visible} ORDER BY {order}",
-            layout::table(table)
-        ));
+        let query =
+            finish(&format!("SELECT {list} FROM {} t WHERE {visible} ORDER BY {order}", draft::table(table)));
         Ok((Command::Select, Work::Steps(Vec::new(), Step::Query(query)), Some(fields)))
     }
 

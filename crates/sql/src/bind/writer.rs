@@ -2,7 +2,7 @@
 //! table's [`Writer`].
 
 use catalog::partition::{Bound, Router};
-use pages::Text;
+
 use sqlparser::ast::Expr;
 use values::{Result, Type, Value};
 
@@ -15,7 +15,7 @@ use super::{
 use crate::{
     catalog::{Action, Column, Expression, Fill, ForeignKey, Index, IndexKind, Table, Term},
     plan::{Assignment, Link, Referrer, Scalar, Sql, Unique, Writer},
-    sqlite::layout,
+    sqlite::{draft, layout},
     syntax,
 };
 
@@ -94,7 +94,7 @@ impl Binder<'_> {
     }
 
     pub fn writer(&mut self, table: &Table) -> Result<Writer> {
-        let name = layout::table(table);
+        let name = draft::table(table);
         let (mut checks, mut early_checks, mut sorted) =
             (Vec::new(), Vec::new(), Vec::from_iter(&table.checks));
         sorted.sort_by_key(|check| &check.name);
@@ -163,13 +163,13 @@ impl Binder<'_> {
                 .into_iter()
                 .map(|(child, key)| self.referrer(table, child, key))
                 .collect::<Result<_>>()?,
-            insert: Text::new(&format!(
+            insert: draft::text(&format!(
                 "INSERT INTO {name} VALUES ({})",
                 join(table.columns.iter().map(|_| "?"), ", ")
             )),
             width: table.columns.len(),
             weight: Default::default(),
-            delete: Text::new(&format!("DELETE FROM {name} WHERE {}", located(table))),
+            delete: draft::text(&format!("DELETE FROM {name} WHERE {}", located(table))),
         })
     }
 
@@ -236,7 +236,7 @@ impl Binder<'_> {
         let parent = self.catalog.table(key.parent);
         let locator = values(parent, STORED, &layout::locator(parent));
         let exists = |outputs: &str, table, condition: Typed| {
-            finish(&format!("SELECT {outputs} FROM {} t WHERE {}", layout::table(table), condition.sql))
+            finish(&format!("SELECT {outputs} FROM {} t WHERE {}", draft::table(table), condition.sql))
         };
         let (stored, at_hand) = (self.referring(table, STORED, key)?, self.referring(table, AT_HAND, key)?);
         let is_cast = stored.iter().zip(&key.columns).any(|(value, &at)| value.ty != table.columns[at].ty);
@@ -295,7 +295,7 @@ pub(super) fn values(table: &Table, place: Place, positions: &[usize]) -> Vec<Ty
 pub(super) fn rows(table: &Table, condition: &Typed) -> Sql {
     let row =
         join((0..layout::row_types(table).len()).map(|position| STORED.value(table, position).sql), ", ");
-    finish(&format!("SELECT {row} FROM {} t WHERE {}", layout::table(table), condition.sql))
+    finish(&format!("SELECT {row} FROM {} t WHERE {}", draft::table(table), condition.sql))
 }
 
 fn located(table: &Table) -> String {
@@ -308,10 +308,10 @@ pub fn assignment(table: &Table, columns: Vec<usize>) -> Assignment {
     let stale = Vec::from_iter(table.live_columns().filter(is_stale).map(|(position, _)| position));
     let stored: Vec<_> =
         columns.iter().chain(stale.iter().filter(|at| !columns.contains(at))).copied().collect();
-    let set = join(stored.iter().map(|&position| format!("{} = ?", layout::column(table, position))), ", ");
+    let set = join(stored.iter().map(|&position| format!("{} = ?", draft::column(table, position))), ", ");
     Assignment {
         table: table.id,
-        sql: Text::new(&format!("UPDATE {} SET {set} WHERE {}", layout::table(table), located(table))),
+        sql: draft::text(&format!("UPDATE {} SET {set} WHERE {}", draft::table(table), located(table))),
         columns,
         stored,
         stale,

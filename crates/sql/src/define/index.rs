@@ -12,7 +12,7 @@ use crate::{
     Answer, Command, Object, Slice,
     bind::{Place, Typed},
     catalog::{Id, Index, IndexKind, Key, Method, Table, Term},
-    sqlite::layout,
+    sqlite::{draft, layout},
     syntax::refuse,
     system::index_column_names,
 };
@@ -224,11 +224,12 @@ impl Definer<'_> {
         };
         let keys = keys.into_iter().map(spell).collect::<Vec<_>>().join(", ");
         let unique = if index.is_unique() && !index.deferral.deferrable { "UNIQUE " } else { "" };
-        Ok(Some(format!(
+        let definition = format!(
             "CREATE {unique}INDEX {} ON {} ({keys}){filter}",
             layout::index(id),
             layout::table(table)
-        )))
+        );
+        Ok(Some(draft::spelt_out(&definition).into()))
     }
 
     /// Checks the rows against a constraint that SQLite's index does not keep.

@@ -395,7 +395,10 @@ impl<'a> Definer<'a> {
         })?;
         refuse_subquery(expr, purpose.clause())?;
         if purpose != Purpose::Check && value.volatility != Volatility::Immutable {
-            if ["pg_row", "pg_open_row", "pg_close_row"].iter().any(|name| value.sql.contains(name)) {
+            if ["pg_row", "pg_open_row", "pg_close_row"]
+                .iter()
+                .any(|name| crate::sqlite::draft::calls(&value.sql, name))
+            {
                 return refuse(format_args!("a composite value in {}", purpose.clause()));
             }
             fail!(INVALID_OBJECT_DEFINITION, "functions in {} must be marked IMMUTABLE", purpose.clause());

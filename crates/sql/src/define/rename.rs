@@ -128,7 +128,7 @@ impl Definer<'_> {
         let mut texts = Vec::new();
         for view in self.catalog.all_queries().filter(|view| view.uses.contains(&column)) {
             let (mut binder, mut query) =
-                (Binder::for_definition(&self.catalog, true), syntax::query(&view.query)?);
+                (Binder::for_definition(&self.catalog, true).checking_view(), syntax::query(&view.query)?);
             (binder.is_outline, binder.view_sources) = (true, &view.sources);
             binder.subquery(&query)?;
             let places =

@@ -38,7 +38,7 @@ impl Definer<'_> {
         query: &str,
         sources: &[ViewSource],
     ) -> Result<(Vec<Field>, Vec<Part>, Vec<ViewSource>)> {
-        let (mut binder, query) = (self.binder(), syntax::query(query)?);
+        let (mut binder, query) = (self.binder().checking_view(), syntax::query(query)?);
         binder.view_sources = sources;
         let outputs = binder.subquery(&query)?.outputs;
         let mut uses = binder.used;
@@ -53,7 +53,7 @@ impl Definer<'_> {
     pub(super) fn view_of(&self, query: &Query) -> Result<(String, Vec<Field>, Vec<Part>, Vec<ViewSource>)> {
         let query = self.qualified(query)?;
         // This comes first so that a query that cannot be bound gets its own error.
-        self.binder().subquery(&query)?;
+        self.binder().checking_view().subquery(&query)?;
         let text = syntax::stored(&*query, |text| syntax::query(text).map(|query| *query))?;
         let (outputs, uses, sources) = self.bind_view(&text, &[])?;
         Ok((text, outputs, uses, sources))

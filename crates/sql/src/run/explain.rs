@@ -1,7 +1,7 @@
 //! EXPLAIN: SQLite's account of how it will run each query of a plan, in the client's names and PostgreSQL's words.
 //! There are no costs in it, since there are no statistics.
 
-use serde_json::{Map, Value as Json, json};
+use serde_json::{Map, Value as Json};
 use values::{Result, Type, Value};
 
 use super::{Output, Runner};
@@ -9,6 +9,7 @@ use crate::{
     Answer, Command, Statement,
     catalog::{Catalog, Relation, Table},
     plan::{Explained, NewRows, Plan, Sql, Step, Work, WriteKind},
+    plan_format::PlanFormat,
     schema::Schema,
     sqlite::{failure, layout},
 };
@@ -41,8 +42,10 @@ pub fn explain(
         count =
             Some(super::steps(runner, schema, &explained.plan, members, last, &statement, carried)?.count);
     }
-    let lines =
-        if plan.types == [Type::Json] { vec![as_json(&nodes, count)] } else { as_text(&nodes, count) };
+    let lines = match explained.format {
+        PlanFormat::Text => as_text(&nodes, count),
+        format => vec![format.document(as_tree(&nodes, count))],
+    };
     let mut rows = Vec::new();
     for line in &lines {
         Output::Client(&[Type::Text], &statement.result_formats, &mut rows)
@@ -87,7 +90,7 @@ fn as_text(nodes: &[(usize, Node)], count: Option<u64>) -> Vec<String> {
     nodes.iter().map(line).collect()
 }
 
-fn as_json(nodes: &[(usize, Node)], count: Option<u64>) -> String {
+fn as_tree(nodes: &[(usize, Node)], count: Option<u64>) -> Json {
     /// Takes the first node, and all below it.
     fn tree(rest: &mut &[(usize, Node)]) -> Json {
         let Some((depth, node)) = rest.split_off_first() else { return Json::Null };
@@ -98,7 +101,7 @@ fn as_json(nodes: &[(usize, Node)], count: Option<u64>) -> String {
     }
     let mut root = tree(&mut { nodes });
     count.inspect(|&count| root["Actual Rows"] = count.into());
-    format!("{:#}", json!([{ "Plan": root }]))
+    root
 }
 
 struct Explainer<'a> {

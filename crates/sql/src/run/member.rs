@@ -10,7 +10,7 @@ use values::{Result, Type, Value};
 use super::{Inputs, Runner};
 use crate::{
     plan::{Member, Sql, Step},
-    sqlite::{Connection, context, names},
+    sqlite::{Connection, context},
 };
 
 /// How far a statement has come with the parts of it that write.
@@ -41,7 +41,7 @@ impl MemberRows {
     /// `None` unless this member waits for its reader.
     pub(super) fn put_off(runner: Runner, Member { step, types, may_wait, .. }: &Member) -> Option<Self> {
         let (Step::Query(sql), true) = (step, may_wait) else { return None };
-        [names::STORED_VOLATILE, names::STORED_ROWS].iter().any(|name| sql.text.contains(name)).then(|| {
+        sql.may_have_effects.then(|| {
             let (arguments, parameters) = (runner.arguments.to_vec(), runner.types.to_vec());
             Self::Due(Query { sql: sql.clone(), types: types.clone(), arguments, parameters }.into())
         })

@@ -289,6 +289,10 @@ impl Collected {
         Self { may_wait: false, ..self }
     }
 
+    pub fn feeds_loop(&self) -> bool {
+        self.may_wait
+    }
+
     pub fn stops_early(&self) -> bool {
         self.stops
     }
@@ -310,6 +314,7 @@ impl<'a> Output<'a> {
             Self::Client(types, formats, buffer) => (types, formats, buffer),
             Self::Collected(_, own) => {
                 own.rows.extend((own.rows.len() < own.most).then(|| row.to_vec()));
+                context.reach_row(own.rows.len());
                 return Ok(());
             }
             Self::Shelf(types, handles) => {

@@ -18,7 +18,7 @@ use crate::{
     plan::{
         Late, LateRows, NewRows, OnConflict, Plan, Scalar, Step, Then, Unique, When, Write, WriteKind, Writer,
     },
-    sqlite::{names, read},
+    sqlite::read,
     stored::{self, Stage},
     syntax::refuse,
 };
@@ -102,6 +102,7 @@ impl Changer<'_> {
             }
             Step::Write(write)
                 if let (Some(sql), None, None) = (&write.at_once, &later, &self.listed)
+                    && !self.has_locking_loop()
                     && self.lock_ahead(write)? =>
             {
                 self.begin_change(&write.table)?;
@@ -119,6 +120,7 @@ impl Changer<'_> {
                 if let (Some(plan), WriteKind::Update(_, _, assignment), None) =
                     (&write.in_place, &write.kind, &later)
                     && self.statement.is_some_and(|statement| !statement.follows_unchecked_write)
+                    && !self.has_locking_loop()
                     && !connection.context().locks.looks_at_rows() =>
             {
                 count = self.update_in_place(write, plan, assignment, output)?;
@@ -175,14 +177,21 @@ impl Changer<'_> {
         Ok(())
     }
 
+    /// Such a loop must hear of each row that is changed.
+    fn has_locking_loop(&self) -> bool {
+        self.with_overlap(|overlap| overlap.unfetched.with_locks().next().is_some()) == Some(true)
+    }
+
     fn late(&self, from: &LateRows, outputs: &[Scalar], output: &mut Output) -> Result<u64> {
         let (runner, mut rows, mut count) = (self.runner, Vec::new(), 0);
         self.enter_stage(Stage::Gathering(0));
         runner.each(&from.query, Inputs::default(), &from.types, |row| {
             rows.push(std::mem::take(row));
             self.enter_stage(Stage::Gathering(rows.len()));
+            runner.connection.context().reach_row(rows.len());
             Ok(ControlFlow::Continue(()))
         })?;
+        runner.connection.context().reach_row(0);
         if let Output::Collected(_, own) = output
             && (own.may_wait && from.may_wait)
         {
@@ -278,10 +287,7 @@ impl Changer<'_> {
     fn lock_ahead(&self, write: &Write) -> Result<bool> {
         let looks_at_rows = self.runner.connection.context().locks.looks_at_rows();
         let (true, WriteKind::Delete(rows, types)) = (looks_at_rows, &write.kind) else { return Ok(true) };
-        if [names::CALL_VOLATILE, names::BUILTIN_VOLATILE, names::SKIPS, names::STORED]
-            .iter()
-            .any(|name| rows.text.contains(name))
-        {
+        if rows.is_volatile {
             return Ok(false);
         }
         self.runner.each(rows, Inputs::default(), types, |row| {

@@ -8,36 +8,44 @@ use super::{
     lexer::{Kind, Token},
     prepare,
 };
-use crate::Effect;
+use crate::{Effect, plan_format::PlanFormat};
 
 /// The options that matter. They travel as the first words of the template.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Explaining {
     pub runs: bool,
-    pub in_json: bool,
+    pub format: PlanFormat,
 }
 
 impl Explaining {
-    fn prefix(self) -> &'static str {
-        [["EXPLAIN ", "EXPLAIN JSON "], ["EXPLAIN ANALYZE ", "EXPLAIN ANALYZE JSON "]][usize::from(self.runs)]
-            [usize::from(self.in_json)]
+    fn prefix(self) -> String {
+        let format = match self.format {
+            PlanFormat::Text => "",
+            PlanFormat::Json => "JSON ",
+            PlanFormat::Xml => "XML ",
+            PlanFormat::Yaml => "YAML ",
+        };
+        format!("EXPLAIN {}{format}", if self.runs { "ANALYZE " } else { "" })
     }
 
     /// Those of a template, and its statement.
     pub fn split(template: &str) -> Option<(Self, &str)> {
-        let rest = template.strip_prefix("EXPLAIN ")?;
-        let (runs, in_json) =
-            (rest.starts_with("ANALYZE "), rest.trim_start_matches("ANALYZE ").starts_with("JSON "));
-        let options = Self { runs, in_json };
-        Some((options, template.strip_prefix(options.prefix())?))
+        let runs = template.strip_prefix("EXPLAIN ")?.starts_with("ANALYZE ");
+        // Text comes last, since the others' words begin with its own.
+        [PlanFormat::Json, PlanFormat::Xml, PlanFormat::Yaml, PlanFormat::Text].into_iter().find_map(
+            |format| {
+                let options = Self { runs, format };
+                Some((options, template.strip_prefix(&options.prefix())?))
+            },
+        )
     }
 
     pub fn column(self) -> crate::Column {
-        crate::Column::new("QUERY PLAN", self.result().oid(), -1)
+        crate::Column::new("QUERY PLAN", self.format.oid(), -1)
     }
 
     pub fn result(self) -> Type {
-        if self.in_json { Type::Json } else { Type::Text }
+        if self.format == PlanFormat::Json { Type::Json } else { Type::Text }
     }
 
     pub fn of(self, query: Query) -> Result<Query> {
@@ -58,20 +66,14 @@ impl Explaining {
 /// What follows EXPLAIN.
 pub fn explain(mut cursor: Cursor, query: impl FnOnce(&[Token]) -> Result<Query>) -> Result<Scanned> {
     const STARTS: &[&str] = &["select", "with", "values", "table", "insert", "update", "delete", "merge"];
-    let mut in_json = false;
+    let mut format = PlanFormat::Text;
     let (mut runs, mut ahead) = (cursor.eat_any(&["analyze", "analyse"]), cursor);
     if !runs && ahead.eat("(") && !{ ahead }.eat_any(STARTS) && !{ ahead }.eat("(") {
         cursor = ahead;
         for (name, value) in cursor.list(|cursor| Ok((cursor.name()?, cursor.value().ok())))? {
             let value = value.as_deref().unwrap_or("true");
             match (&*name, Type::Bool.parse_text(value, &Default::default())) {
-                ("format", _) if ["text", "json"].contains(&value) => in_json = value == "json",
-                ("format", _) => {
-                    return Err(SqlError::unsupported(
-                        format_args!("EXPLAIN in {value}"),
-                        "Ask for TEXT or JSON.",
-                    ));
-                }
+                ("format", _) => format = PlanFormat::named(value)?,
                 ("analyze" | "analyse", Ok(is_on)) => runs = is_on.bool(),
                 ("verbose" | "costs" | "settings" | "buffers" | "wal" | "timing" | "summary", Ok(_)) => {}
                 _ => fail!(SYNTAX_ERROR, "unrecognized EXPLAIN option \"{name}\", or value for it"),
@@ -81,7 +83,7 @@ pub fn explain(mut cursor: Cursor, query: impl FnOnce(&[Token]) -> Result<Query>
     } else {
         cursor.eat("verbose");
     }
-    let (tokens, options) = (cursor.rest, Explaining { runs, in_json });
+    let (tokens, options) = (cursor.rest, Explaining { runs, format });
     if cursor.eat("execute") {
         let control = prepare::execute(&mut cursor, Some(options))?;
         return cursor.finish().map(|()| Scanned::Control(control));

@@ -122,6 +122,7 @@ fn check_apart(counters: &Counters) -> Result<()> {
 }
 
 pub(super) fn note(context: &mut Context, sequence: Id, value: i64, is_next: bool) -> Result<()> {
+    context.affect(sequence)?;
     if context.naming.sees_schemas || context.running.is_some() {
         let drew = context.counters.drew.get_or_insert_default();
         drew.is_partial |= !is_own_database(&context.naming);
@@ -138,8 +139,12 @@ pub(super) fn note(context: &mut Context, sequence: Id, value: i64, is_next: boo
 
 /// With no argument it is `lastval`.
 pub fn currval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
-    let named = arguments.first().map(|oid| context.catalog.sequence(oid.int() as Id)).transpose()?;
+    let catalog = context.catalog.clone();
+    let named = arguments.first().map(|oid| catalog.sequence(oid.int() as Id)).transpose()?;
     let (id, is_in_code) = (named.map(|sequence| sequence.id), context.is_in_stored_code());
+    if let Some(id) = id.or(context.counters.drew.as_ref().and_then(|it| it.last)) {
+        context.affect(id)?;
+    }
     let may_read = |id| context.check_sequence_rights(id, Allowed::USAGE | Allowed::SELECT);
     // The statements of stored code come in a known order.
     if let Some(own) = context.counters.drew.as_ref().filter(|_| is_in_code)

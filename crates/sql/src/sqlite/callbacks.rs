@@ -219,6 +219,13 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
     }
 
     scalar!(names::LOCK, volatile, |call, context| {
+        if let Some(watch) = context.running.as_mut().and_then(|it| it.overlap.gathering()) {
+            // The last argument is the row's contents.
+            let mut key = cells(call, key_of_lock(call))?;
+            key.pop();
+            watch
+                .note_lock(locks::hash(call.get_raw(0).as_i64().unwrap_or_default() as u32, key.into_iter()));
+        }
         if let Some((wanted, former)) = row_lock(call, &context.locks)? {
             context.locks.want_row(wanted, former);
         }

@@ -68,7 +68,20 @@ impl Context {
         self.running.as_mut().expect("only a statement that is ready for stored code calls any")
     }
 
+    /// The innermost statement has given so many rows.
+    pub fn reach_row(&mut self, rows: usize) {
+        if let Some(watch) = self.running.as_mut().and_then(|it| it.overlap.gathering()) {
+            watch.reach(rows);
+        }
+    }
+
+    /// See [`Overlap::affect`](crate::stored::Overlap::affect).
+    pub fn affect(&mut self, id: Id) -> Result<()> {
+        self.running.as_mut().map_or(Ok(()), |it| it.overlap.affect(id))
+    }
+
     pub fn notify(&mut self, channel: &str, payload: &str) -> Result<()> {
+        self.affect(crate::stored::unfetched::NOTIFICATIONS)?;
         self.owed.notifications.get_or_insert_default().add(channel, payload)
     }
 

@@ -2,6 +2,7 @@
 
 mod callbacks;
 pub mod context;
+pub mod draft;
 pub mod estimates;
 pub mod heap;
 pub mod layout;
@@ -54,7 +55,7 @@ impl Connection {
 
     /// For SQL that is not on every transaction's path.
     pub fn prepare(&self, sql: &str) -> Result<Prepared<'_>> {
-        self.prepared(&Text::new(sql))
+        self.prepared(&draft::text(sql))
     }
 
     pub fn prepared(&self, text: &Text) -> Result<Prepared<'_>> {
@@ -63,7 +64,7 @@ impl Connection {
 
     /// Runs a statement that is worth keeping prepared.
     pub fn execute(&self, sql: &str, parameters: impl rusqlite::Params) -> Result<()> {
-        self.run(&Text::new(sql), parameters)
+        self.run(&draft::text(sql), parameters)
     }
 
     pub fn run(&self, text: &Text, parameters: impl rusqlite::Params) -> Result<()> {
@@ -80,7 +81,7 @@ impl Connection {
     }
 
     pub fn execute_once(&self, sql: &str) -> Result<()> {
-        may_refuse(true, || self.sqlite().execute_batch(sql)).map_err(failure)
+        may_refuse(true, || self.sqlite().execute_batch(&draft::spelt_out(sql))).map_err(failure)
     }
 
     /// For work that must not go on with [stand-ins](pages::Connection::scout) for missing pages. Nobody sees the error.

@@ -21,6 +21,7 @@ use super::{
     running::Running,
     search_path::{self, SEARCH_PATH},
     settings::MOST_SETTINGS,
+    unfetched,
 };
 use crate::{
     Answer, Command, Effects, Reached, Statement, parse,
@@ -129,6 +130,38 @@ pub fn rows(connection: &Connection, function: Routine, arguments: Row) -> Resul
 }
 
 fn call(connection: &Connection, routine: Routine, arguments: Row) -> Result<Vec<Datum>> {
+    let mut context = connection.context();
+    let is_volatile =
+        |it: &catalog::objects::Defined| it.as_function().is_some_and(|it| it.volatility == 'v');
+    let Running { overlap, schema, .. } = context.running();
+    match overlap.gathering() {
+        Some(watch) if schema.catalog.object(routine.id).is_some_and(is_volatile) => watch.count_event(),
+        _ => {
+            drop(context);
+            return unwatched_call(connection, routine, arguments);
+        }
+    }
+    drop(context);
+    let result = unwatched_call(connection, routine, arguments.clone())?;
+    if let Some(watch) = connection.context().running().overlap.gathering() {
+        watch.note_call(unfetched::Call { routine, arguments, result: hash_of(&result) });
+    }
+    Ok(result)
+}
+
+/// Makes a loop's call again, now that it is due.
+pub(super) fn repeat(connection: &Connection, call: unfetched::Call) -> Result<()> {
+    let told = connection.context().running().notices.len();
+    let result = unwatched_call(connection, call.routine, call.arguments)?;
+    connection.context().running().notices.truncate(told);
+    if hash_of(&result) == call.result { Ok(()) } else { Err(unfetched::out_of_turn()) }
+}
+
+fn hash_of(result: &[Datum]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(result).expect("plain data serializes"))
+}
+
+fn unwatched_call(connection: &Connection, routine: Routine, arguments: Row) -> Result<Vec<Datum>> {
     crate::permit::check_call(connection, routine.id)?;
     connection.context().running().overlap.innermost().calls += 1;
     let steering = std::mem::take(&mut connection.context().running().steering);
@@ -301,6 +334,7 @@ pub fn check_body(
             conflict: program.conflict,
             transitions: &[],
             is_of_definition: false,
+            feeds_loop: false,
         };
         if fragment.text.get(..4).is_some_and(|verb| verb.eq_ignore_ascii_case("set ")) {
             last = None;

@@ -48,6 +48,9 @@ struct Cursor {
     /// No cursor of a function that lends rights outlasts a procedure's pause.
     #[serde(skip)]
     reader: Reader,
+    /// If its query locks rows: its [watch](super::unfetched), and whether it may pass over those that have been changed.
+    #[serde(skip)]
+    locking: Option<(usize, bool)>,
 }
 
 /// Whose rows a cursor has.
@@ -141,7 +144,10 @@ impl Frame<'_> {
         }
         drop(context);
         arguments.iter().try_for_each(|&(parameter, value)| self.set(parameter, self.evaluate(value)?))?;
-        let outcome = self.query(query, Collected::all())?;
+        let watch = self.connection.context().running().overlap.watch_query();
+        let outcome = self.watched_query(query, Collected::all(), watch)?;
+        let locking =
+            outcome.prepared.as_ref().filter(|it| it.plan.locks_rows).map(|it| (watch, it.may_lose_rows));
         let Some(shape) = outcome.shape.clone() else {
             fail!(INVALID_CURSOR_DEFINITION, "cannot open this query as cursor")
         };
@@ -155,7 +161,8 @@ impl Frame<'_> {
         let reader = if is_pinned { Reader::Anyone } else { self.reader_of(&outcome)? };
         let columns = outcome.prepared.and_then(|it| it.plan.columns.clone());
         self.data[cursor] = Datum::of(Type::Text, &*name);
-        let opened = Cursor { shape, columns, rows: outcome.rows.into(), at: 0, number, is_pinned, reader };
+        let opened =
+            Cursor { shape, columns, rows: outcome.rows.into(), at: 0, number, is_pinned, reader, locking };
         self.connection.context().running().cursors.open.insert(name, opened);
         Ok(())
     }
@@ -207,8 +214,11 @@ impl Frame<'_> {
     }
 
     pub(super) fn close(&mut self, cursor: Var) -> Result<()> {
-        let (name, _) = self.cursor(cursor)?;
-        self.connection.context().running().cursors.open.remove(&name);
+        let ((name, found), mut context) = (self.cursor(cursor)?, self.connection.context());
+        context.running().cursors.open.remove(&name);
+        if let Some((watch, _)) = found.locking {
+            context.running().overlap.unfetched.0.remove(&watch);
+        }
         Ok(())
     }
 
@@ -226,7 +236,7 @@ impl Frame<'_> {
             found.pass_to(context.actor.key(), context.running().caller.actor().key())?;
             context.running().cursors.open.insert(name.clone(), found.clone());
         }
-        let Cursor { shape, rows, at: from, .. } = found;
+        let Cursor { shape, rows, at: from, locking, .. } = found;
         let end = rows.len() as i64 + 1;
         let number = |sql| match self.value(sql, Type::Int4)? {
             Value::Int(number) => Ok(number),
@@ -243,7 +253,18 @@ impl Frame<'_> {
         if to <= from && from > 0 && self.compiled.program.forward_only.contains(&cursor) {
             fail!(WRONG_OBJECT_STATE, "cursor can only scan forward");
         }
-        let to = to.clamp(0, end);
+        let mut to = to.clamp(0, end);
+        if let Some((watch, may_lose_rows)) = locking {
+            let mut context = self.connection.context();
+            let overlap = &context.running().overlap;
+            if may_lose_rows && to == from + 1 && !counts_all {
+                while overlap.has_lost(watch, to as usize - 1) {
+                    to += 1;
+                }
+            } else if (from..to).any(|row| overlap.has_lost(watch, row as usize)) {
+                return Err(super::unfetched::lost_row());
+            }
+        }
         let row = usize::try_from(to - 1).ok().and_then(|at| rows.get(at));
         let row = row.map(|row| row.iter().map(Value::copy).collect::<Result<Vec<_>>>()).transpose()?;
         let passed = if counts_all { from.abs_diff(to).saturating_sub(1) } else { 0 };

@@ -96,6 +96,10 @@ impl<'a> Frame<'a> {
     }
 
     pub fn prepare(&self, sql: Sql) -> Result<Arc<Prepared>> {
+        self.prepare_for(sql, false)
+    }
+
+    fn prepare_for(&self, sql: Sql, feeds_loop: bool) -> Result<Arc<Prepared>> {
         let (program, mut kept) = (&self.compiled.program, self.compiled.prepared[sql].lock());
         let schema = self.schema_to_plan_by()?;
         let context = self.connection.context();
@@ -114,6 +118,7 @@ impl<'a> Frame<'a> {
             data: &self.data,
             conflict: program.conflict,
             is_of_definition: self.compiled.is_condition,
+            feeds_loop,
             transitions: &self.transitions,
         };
         let prepared = Prepared::new(
@@ -135,8 +140,10 @@ impl<'a> Frame<'a> {
         is_atomic: bool,
     ) -> Result<Outcome> {
         let plan = &prepared.plan;
-        let has_write = matches!(&plan.work, Work::Steps(members, _) if members.iter().any(|it| matches!(it.step, Step::Write(_))));
-        if !self.compiled.is_volatile && (plan.command != Command::Select || plan.locks_rows || has_write) {
+
+        if !self.compiled.is_volatile
+            && (plan.command != Command::Select || plan.locks_rows || plan.changes_rows())
+        {
             let tag = plan.command.tag(0).to_string();
             let message = format!(
                 "this {} is not allowed in a non-volatile function",
@@ -187,7 +194,7 @@ impl<'a> Frame<'a> {
     pub fn query(&self, query: &Rows, wanted: Collected) -> Result<Outcome> {
         let (text, data) = match query {
             Rows::Written(sql) => {
-                return match self.prepare(*sql) {
+                return match self.prepare_for(*sql, wanted.feeds_loop()) {
                     Ok(prepared) => self.run(prepared, &self.data, wanted, self.is_atomic || self.is_guarded),
                     Err(error) => self.leave_to_session(&self.compiled.program.fragments[*sql].text, error),
                 };
@@ -206,6 +213,7 @@ impl<'a> Frame<'a> {
             data: &data,
             conflict: Conflict::UseVariable,
             is_of_definition: false,
+            feeds_loop: wanted.feeds_loop(),
             transitions: &self.transitions,
         };
         let (mut lexer, mut tokens, mut last) =
@@ -254,7 +262,10 @@ impl<'a> Frame<'a> {
             }
             // It touches no table, and so needs none of what surrounds a statement.
             (Meaning::Column, Work::Steps(_, Step::Late(Late { rows: None, outputs })))
-                if !plan.writes && plan.call_sites == 0 && matches!(outputs[0], Scalar::Direct(_)) =>
+                if !plan.writes
+                    && !plan.is_random
+                    && plan.call_sites == 0
+                    && matches!(outputs[0], Scalar::Direct(_)) =>
             {
                 if !plan.demands.needs.is_empty() {
                     crate::permit::check_plan(self.connection, plan)?;

@@ -1,18 +1,28 @@
 //! LOOP, WHILE, FOR and FOREACH. A query's rows are all read before the body first runs, so that may change its tables.
-//! The VOLATILE calls in its select list are made only when PostgreSQL would fetch their rows.
+//! The VOLATILE calls in its select list are made only when PostgreSQL would fetch their rows, and any others are [watched](super::unfetched).
 
 use std::{collections::VecDeque, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use syntax::plpgsql::{Cycle, Motion, Place, Sql, Statement};
+use syntax::plpgsql::{Cycle, Motion, Place, Rows, Sql, Statement};
 use values::{Result, Type, Value, fail};
 
-use super::{assign::conform, frame::Frame, interpret::Flow, nested, pause::Turn, prepare::Prepared};
+use super::{
+    assign::conform,
+    frame::{Frame, Outcome},
+    interpret::Flow,
+    nested,
+    pause::Turn,
+    prepare::Prepared,
+    unfetched::{self, SETTINGS},
+};
 use crate::{
     Command,
     locks::Loop,
     objects::Declared,
+    plan::Calls,
     run::{Collected, Row},
+    steering::Setting,
     variables::{Datum, Shape},
 };
 
@@ -37,10 +47,17 @@ pub enum Course {
     Elements(Declared, VecDeque<Value>),
 }
 
+/// The rows that PostgreSQL has yet to fetch.
 pub struct Unfinished {
     query: Arc<Prepared>,
-    arguments: Row,
+    /// The query's arguments, if its rows lack their late outputs.
+    arguments: Option<Row>,
     rows: VecDeque<Row>,
+    /// How many there were.
+    count: usize,
+    watch: usize,
+    /// As the last fetch left them.
+    settings: Vec<Setting>,
 }
 
 /// How many rows PostgreSQL fetches at a time, unless the code may commit.
@@ -55,11 +72,24 @@ impl<'a> Frame<'a> {
         cycle: &'a Cycle,
         body: &'a [Statement],
     ) -> Result<Flow<'a>> {
+        let mut watch = None;
+        let flow = self.go_round(label, cycle, body, &mut watch);
+        let watch = watch.and_then(|it| self.connection.context().running().overlap.unfetched.0.remove(&it));
+        flow.and_then(|flow| watch.map_or(Ok(()), |it| it.check_nothing_is_left()).map(|()| flow))
+    }
+
+    fn go_round(
+        &mut self,
+        label: Option<&str>,
+        cycle: &'a Cycle,
+        body: &'a [Statement],
+        watch: &mut Option<usize>,
+    ) -> Result<Flow<'a>> {
         let (place, mut has_run, mut claiming) = (self.place, false, None);
         let mut course = if let Some(Turn::Loop(course)) = self.retrace() {
             course
         } else {
-            self.set_out(cycle, &mut claiming)?
+            self.set_out(cycle, &mut claiming, watch)?
         };
         let flow = loop {
             self.place = place;
@@ -110,16 +140,62 @@ impl<'a> Frame<'a> {
 
     #[inline(never)]
     fn fetch_more(&self, course: &mut Course, count: usize) -> Result<()> {
-        if let Course::Rows { rows, rest: Some(rest), .. } = course {
-            rows.extend(nested::fetch(
-                self.connection,
-                &rest.query.plan,
-                &rest.arguments,
-                &mut rest.rows,
-                count,
-            )?);
+        let Course::Rows { rows, rest: Some(rest), .. } = course else { return Ok(()) };
+        self.drop_lost_rows(rest, count)?;
+        let (plan, before) = (&rest.query.plan, rows.len());
+        if self.connection.context().running().settings != rest.settings {
+            self.connection.context().affect(SETTINGS)?;
+        }
+        match &rest.arguments {
+            Some(arguments) => {
+                rows.extend(nested::fetch(self.connection, plan, arguments, &mut rest.rows, count)?)
+            }
+            None => rows.extend(rest.rows.drain(..count.min(rest.rows.len()))),
+        }
+        let end = if rows.len() - before < count { usize::MAX } else { rest.count - rest.rows.len() };
+        let mut context = self.connection.context();
+        rest.settings.clone_from(&context.running().settings);
+        let due =
+            context.running().overlap.unfetched.0.get_mut(&rest.watch).map(|it| it.fetch(end)).transpose()?;
+        drop(context);
+        due.filter(|it| !it.is_empty()).map_or(Ok(()), |calls| nested::repeat(self.connection, plan, calls))
+    }
+
+    /// Among the next `count`, FOR UPDATE passes over those that have been changed since the query began.
+    fn drop_lost_rows(&self, rest: &mut Unfinished, count: usize) -> Result<()> {
+        let mut context = self.connection.context();
+        let (overlap, mut at) = (&context.running().overlap, 0);
+        while at < count.min(rest.rows.len()) {
+            if !overlap.has_lost(rest.watch, rest.count - rest.rows.len() + at) {
+                at += 1;
+            } else if rest.query.may_lose_rows {
+                rest.rows.remove(at);
+            } else {
+                return Err(unfetched::lost_row());
+            }
         }
         Ok(())
+    }
+
+    /// Runs the query of a loop or a cursor under this watch, which it ends unless that has something to watch for.
+    pub(super) fn watched_query(&self, query: &Rows, wanted: Collected, watch: usize) -> Result<Outcome> {
+        let settings = self.connection.context().running().settings.clone();
+        let outcome = self.query(query, wanted);
+        let mut context = self.connection.context();
+        let (running, mut is_needed) = (context.running(), false);
+        let is_set = running.settings != settings;
+        // A query that writes runs to its end first in PostgreSQL too.
+        if let Ok(Outcome { prepared: Some(prepared), rows, .. }) = &outcome
+            && let Some(own) =
+                running.overlap.unfetched.0.get_mut(&watch).filter(|_| !prepared.plan.changes_rows())
+        {
+            let sites = (prepared.plan.calls != Calls::Exact).then_some(prepared.plan.call_sites);
+            is_needed = own.end_query(rows.len(), sites, is_set && prepared.plan.is_volatile);
+        }
+        if !is_needed {
+            running.overlap.unfetched.0.remove(&watch);
+        }
+        outcome
     }
 
     /// If the loop over this query may be there to claim its rows, a replay must know which of them are new.
@@ -138,7 +214,12 @@ impl<'a> Frame<'a> {
     }
 
     #[inline(never)]
-    fn set_out(&mut self, cycle: &Cycle, claiming: &mut Option<Box<Loop>>) -> Result<Course> {
+    fn set_out(
+        &mut self,
+        cycle: &Cycle,
+        claiming: &mut Option<Box<Loop>>,
+        watch: &mut Option<usize>,
+    ) -> Result<Course> {
         Ok(match cycle {
             Cycle::While(_) => Course::Open,
             &Cycle::Count { variable: _, is_reversed, from, to, step } => {
@@ -150,7 +231,8 @@ impl<'a> Frame<'a> {
                 Course::Numbers { next, last, step: if is_reversed { -step } else { step } }
             }
             Cycle::Rows(places, query) => {
-                let mut outcome = self.query(query, Collected::for_loop())?;
+                let watch = *watch.insert(self.connection.context().running().overlap.watch_query());
+                let mut outcome = self.watched_query(query, Collected::for_loop(), watch)?;
                 *claiming =
                     outcome.prepared.as_ref().and_then(|it| self.begin_claiming(it, &outcome.arguments));
                 let Some(shape) = outcome.shape else {
@@ -158,10 +240,15 @@ impl<'a> Frame<'a> {
                 };
                 let is_of_write =
                     outcome.prepared.as_ref().is_some_and(|it| it.plan.command != Command::Select);
-                let rest = outcome.prepared.filter(|_| outcome.are_unfinished).map(|query| {
-                    let rows = std::mem::take(&mut outcome.rows).into();
-                    Box::new(Unfinished { query, arguments: outcome.arguments, rows })
+                let mut context = self.connection.context();
+                let is_watched = context.running().overlap.unfetched.0.contains_key(&watch);
+                let rest = outcome.prepared.filter(|_| outcome.are_unfinished || is_watched).map(|query| {
+                    let rows = VecDeque::from(std::mem::take(&mut outcome.rows));
+                    let arguments = outcome.are_unfinished.then_some(outcome.arguments);
+                    let settings = context.running().settings.clone();
+                    Box::new(Unfinished { query, arguments, count: rows.len(), rows, watch, settings })
                 });
+                drop(context);
                 let mut course = Course::Rows { shape, rows: outcome.rows.into(), is_of_write, rest };
                 self.fetch_batch(&mut course, FIRST_BATCH)?;
                 if let Course::Rows { shape, rows, .. } = &course

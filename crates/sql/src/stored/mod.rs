@@ -9,6 +9,7 @@
 //! | `compile`, `prepare` | Read a body once for each schema, and plan each of its statements when it is first reached |
 //! | `frame`, `assign` | Hold a call's variables, and fit values to them |
 //! | `interpret`, `loops`, `cursor`, `exception` | Carry out its statements |
+//! | `unfetched` | Watches what a loop's query has done for rows that are not due yet |
 //! | `pause` | Leaves a procedure at COMMIT, or for another database, and comes back to it |
 //! | `settings` | Carries out SET, and leaves statements about roles to the session |
 //! | `search_path` | Keeps a function's own path, and looks it up at each call |
@@ -34,6 +35,7 @@ pub mod search_path;
 mod settings;
 mod steady;
 mod trigger;
+pub mod unfetched;
 
 pub use call::{check_body, from_sqlite, rows, run_block, value, within};
 pub use compile::Programs;

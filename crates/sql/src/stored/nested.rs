@@ -42,11 +42,12 @@ pub fn open(plan: &Plan, schema: &Schema, is_read_to_the_end: bool) -> Open {
                 Calls::Exact => None,
                 Calls::IfReadToTheEnd if is_read_to_the_end || is_write(step) => None,
                 Calls::IfReadToTheEnd | Calls::FirstRowOnly => Some(plan.call_sites),
-                Calls::Uncertain => Some(0),
+                Calls::Uncertain | Calls::Steady => Some(0),
             };
             let (reading, calls_volatile) =
                 (plan.reads_among_calls.clone(), plan.call_sites > 0 && plan.reads_afresh);
             let mut open = Open { reading, is_writing, sure_calls, calls_volatile, ..Open::default() };
+            open.are_calls_steady = plan.calls == Calls::Steady;
             open.lead.has_members = plan.calls != Calls::Exact || !members.is_empty();
             open
         }
@@ -69,8 +70,8 @@ pub fn run(
     let running = context.running();
     let (schema, caller) = (running.schema.clone(), running.caller.clone());
     running.overlap.check_reads(plan, &schema.catalog)?;
-    if plan.writes {
-        running.overlap.check_calls()?;
+    if plan.writes || plan.is_random {
+        running.overlap.check_calls(plan.writes)?;
     }
     let own = Open { depth: running.calls, ..open(plan, &schema, !rows.stops_early()) };
     if matches!(plan.work, Work::Define(_)) && (!running.overlap.is_clear() || connection.sqlite().is_busy())
@@ -135,6 +136,17 @@ pub fn fetch(
         }
         Ok(rows)
     })
+}
+
+/// Makes these calls of a loop's query again.
+pub fn repeat(connection: &Connection, plan: &Plan, calls: Vec<super::unfetched::Call>) -> Result<()> {
+    let depth = connection.context().running().calls;
+    inside(
+        connection,
+        plan,
+        Open { depth, calls_volatile: true, is_repeating: true, ..Open::default() },
+        || calls.into_iter().try_for_each(|call| super::call::repeat(connection, call)),
+    )
 }
 
 /// Does `work` with this statement as the innermost.

@@ -10,6 +10,7 @@ use catalog::{Catalog, Id};
 use indexmap::IndexSet;
 use values::{Result, SqlError};
 
+use super::unfetched::{Watch, Watches};
 use crate::plan::Plan;
 
 /// The statements that are under way. The innermost is last.
@@ -21,6 +22,7 @@ pub struct Overlap {
     /// Each watch's number with the identity of a row that it has seen changed. A handler takes back the latest.
     pub touched: IndexSet<(usize, Vec<u8>)>,
     watches: usize,
+    pub unfetched: Watches,
 }
 
 #[derive(Default)]
@@ -48,6 +50,10 @@ pub struct Open {
     /// How many calls it has made, and how many PostgreSQL is sure to make too, unless all.
     pub calls: usize,
     pub sure_calls: Option<usize>,
+    /// It takes VOLATILE functions for [STABLE ones](crate::plan::Calls::Steady).
+    pub are_calls_steady: bool,
+    /// It makes a loop's calls a [second time](super::unfetched), and they wrote nothing the first time.
+    pub is_repeating: bool,
     /// The tables in which it must know the very rows that stored code changes, each with the number of that watch.
     pub watches: Vec<(Id, usize)>,
     /// How many calls were under way when it began. A simple expression deeper down is no part of it.
@@ -148,6 +154,7 @@ impl Overlap {
         for &table in &plan.reads {
             let callers = self.snapshot.unwrap_or(self.open.len());
             visit(&mut self.open[..callers], table, false, catalog)?;
+            self.unfetched.visit(table, false, callers)?;
             self.snapshot.map_or(Ok(()), |at| self.check_unchanged(at, table, catalog))?;
             // What a statement has yet to change is not in its snapshot.
             let is_steady = self.snapshot.is_some() || !plan.reads_afresh;
@@ -170,9 +177,17 @@ impl Overlap {
         Ok(())
     }
 
-    /// Comes before a statement that writes begins.
-    pub fn check_calls(&self) -> Result<()> {
-        if self.open.iter().any(|open| open.sure_calls.is_some_and(|sure| open.calls > sure)) {
+    /// Comes before a statement begins that `writes`, or else may give another result each time.
+    pub fn check_calls(&self, writes: bool) -> Result<()> {
+        if self.open.iter().any(|open| open.are_calls_steady && open.calls > 0) {
+            return Err(SqlError::unsupported(
+                "a function that writes, or whose result is random, in a key to group by or in a place like it,",
+                "Call the function in a subquery in FROM, and use its column here.",
+            ));
+        } else if writes && self.open.iter().any(|open| open.is_repeating) {
+            return Err(super::unfetched::out_of_turn());
+        } else if writes && self.open.iter().any(|open| open.sure_calls.is_some_and(|sure| open.calls > sure))
+        {
             return Err(SqlError::unsupported(
                 "a function that writes, beside ALL or ANY, or in a WITH query or a subquery that is read only in part,",
                 "Put the LIMIT or the condition inside that query, or call the function in a statement of its own.",
@@ -247,6 +262,35 @@ impl Overlap {
             && watches.any(|watch| watch.0 == table && self.touched.contains(&(watch.1, identity())))
     }
 
+    /// Comes before the query of a loop or a cursor. Returns the number of its watch.
+    pub fn watch_query(&mut self) -> usize {
+        self.watches += 1;
+        self.unfetched.begin(self.watches, self.open.len());
+        self.watches
+    }
+
+    /// The innermost statement's watch, if it is such a query.
+    pub fn gathering(&mut self) -> Option<&mut Watch> {
+        self.unfetched.gathering(self.open.len())
+    }
+
+    /// For a use of a sequence, or for another effect that is not on a table.
+    pub fn affect(&mut self, id: Id) -> Result<()> {
+        self.gathering().into_iter().for_each(Watch::count_event);
+        self.unfetched.visit(id, true, usize::MAX)
+    }
+
+    /// A row is about to be updated or deleted, which a loop may have locked.
+    pub fn touch_locked(&mut self, key: impl Fn() -> u64) {
+        self.touched.extend(self.unfetched.with_locks().map(|watch| (watch, key().to_le_bytes().into())));
+    }
+
+    /// Whether a row of this watch's query has been changed since that locked it.
+    pub fn has_lost(&self, watch: usize, row: usize) -> bool {
+        let mut keys = self.unfetched.0.get(&watch).into_iter().flat_map(|it| it.locks_of(row));
+        keys.any(|key| self.touched.contains(&(watch, key.to_le_bytes().to_vec())))
+    }
+
     /// The innermost statement has worked out a change, and will make it later.
     pub fn put_off(&mut self, table: Id) {
         add(&mut self.innermost().behind, table);
@@ -254,6 +298,7 @@ impl Overlap {
 
     /// The innermost statement is about to change a row.
     pub fn change(&mut self, table: Id, catalog: &Catalog) -> Result<()> {
+        self.unfetched.visit(table, true, usize::MAX)?;
         let (own, outer) = self.open.split_last_mut().expect("a statement is under way");
         account::spend(outer.len())?;
         own.behind.retain(|other| *other != table);

@@ -6,7 +6,12 @@ use std::sync::Arc;
 
 use catalog::{Id, objects::Declared};
 use sqlparser::ast::{self, Expr, Ident, SelectItem, SetExpr};
-use syntax::{clauses::Call, plpgsql::Var, refuse};
+use syntax::{
+    clauses::{Call, Clauses},
+    plpgsql::Var,
+    refuse,
+    walk::{Met, Walk},
+};
 use values::{Result, Typmod};
 
 use crate::{
@@ -26,6 +31,8 @@ pub struct Prepared {
     /// That of its rows, if it gives any.
     pub shape: Option<Arc<Shape>>,
     pub meaning: Meaning,
+    /// Leaving out a row that it has locked changes nothing about its other rows.
+    pub may_lose_rows: bool,
     digest: blake3::Hash,
     path: Vec<Id>,
     transitions: Vec<(String, Arc<Shape>)>,
@@ -77,6 +84,7 @@ impl Prepared {
         }
         let is_copy =
             matches!(&tree, Tree::Parsed(statement) if matches!(**statement, ast::Statement::Copy { .. }));
+        let has_plain_locks = has_plain_locks(&tree);
         let mut plan = bind::plan_inside(schema, authority, path, &Arc::new(tree), &taking)?;
         match &plan.work {
             _ if plan.copied.is_some() || is_copy => {
@@ -111,6 +119,7 @@ impl Prepared {
             opaque::check_uses(text, &variables)?;
         }
         Ok(Self {
+            may_lose_rows: has_plain_locks && !plan.is_volatile,
             plan,
             hash_of_text: xxhash_rust::xxh3::xxh3_64(text.as_bytes()),
             uses,
@@ -141,6 +150,14 @@ impl Prepared {
                 .eq(transitions.iter().map(|it| (&it.name, &it.shape)))
             && self.uses.types.iter().all(|(variable, null)| data[*variable].has_type_of(null))
     }
+}
+
+/// Whether only its outermost query locks, and that has no LIMIT or OFFSET.
+fn has_plain_locks(tree: &Tree) -> bool {
+    let Tree::Parsed(statement) = tree else { return false };
+    let ast::Statement::Query(query) = &**statement else { return false };
+    Clauses::of(query).is_ok_and(|it| !it.locks.is_empty() && !it.is_limited())
+        && !query.has(|part| matches!(part, Met::Query(inner) if !std::ptr::eq(inner, &**query) && !inner.locks.is_empty()))
 }
 
 /// Of all definitions, PostgreSQL lets only this one see variables.

@@ -93,6 +93,13 @@ impl Extension {
         EXTENSIONS.iter().find(|extension| extension.has(name))
     }
 
+    /// The name of the extension that has this operator on two texts. We have none of those.
+    pub fn of_text_operator(name: &str) -> Option<&'static str> {
+        ["%", "<%", "%>", "<<%", "%>>", "<->", "<<->", "<->>", "<<<->", "<->>>"]
+            .contains(&name)
+            .then_some("pg_trgm")
+    }
+
     pub fn has(&self, function: &str) -> bool {
         self.functions.split_whitespace().any(|own| own == function)
     }

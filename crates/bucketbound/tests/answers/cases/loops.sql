@@ -73,3 +73,140 @@ CREATE FUNCTION note(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN INSERT INTO
 CREATE FUNCTION size(x int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM t); END $$
 DO $$ DECLARE r record; BEGIN FOR r IN SELECT n, size(note(n)) v FROM t LOOP DELETE FROM t WHERE n = r.n; INSERT INTO seen VALUES (r.v); END LOOP; END $$
 SELECT size FROM seen ORDER BY 1
+
+## calls in other places of a loop's query (connected to it)
+CREATE TABLE t (n int PRIMARY KEY, m int DEFAULT 0); CREATE TABLE log (events text); INSERT INTO log VALUES (''); CREATE SEQUENCE s
+CREATE TABLE marks (n int); CREATE TABLE keyless (n int); CREATE TABLE parts (n int PRIMARY KEY) PARTITION BY RANGE (n)
+CREATE TABLE low PARTITION OF parts FOR VALUES FROM (0) TO (20); CREATE TABLE high PARTITION OF parts DEFAULT
+CREATE FUNCTION note(n bigint) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN UPDATE log SET events = events || ' ' || n; RETURN n; END $$
+CREATE FUNCTION is_marked(k int) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN RETURN EXISTS (SELECT FROM marks WHERE n = k); END $$
+CREATE FUNCTION marked() RETURNS bigint LANGUAGE sql AS $$ SELECT count(*) FROM marks $$
+CREATE FUNCTION told() RETURNS text LANGUAGE plpgsql AS $$ DECLARE e text := (SELECT events FROM log); BEGIN
+  UPDATE log SET events = ''; DELETE FROM marks; DELETE FROM t; DELETE FROM keyless; DELETE FROM parts; ALTER SEQUENCE s RESTART;
+  INSERT INTO t SELECT generate_series(1, 70); INSERT INTO keyless SELECT n FROM t; INSERT INTO parts SELECT n FROM t; RETURN e; END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n FROM generate_series(1, 30) n WHERE note(n) > 0 LOOP EXIT; END LOOP; END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n FROM generate_series(1, 30) n WHERE note(n) > 0 LOOP EXIT; END LOOP; EXCEPTION WHEN division_by_zero THEN END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n FROM t WHERE NOT is_marked(n) LOOP PERFORM note(r.n); INSERT INTO marks VALUES (r.n + 1); END LOOP; END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n FROM t WHERE NOT is_marked(n) LOOP PERFORM note(r.n); INSERT INTO marks VALUES (r.n + 1); END LOOP; EXCEPTION WHEN division_by_zero THEN END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT nextval('s') AS n FROM t LOOP PERFORM note(r.n), note(nextval('s')); EXIT WHEN r.n > 30; END LOOP; END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT nextval('s') AS n FROM t LOOP PERFORM note(r.n), note(nextval('s')); EXIT WHEN r.n > 30; END LOOP; EXCEPTION WHEN division_by_zero THEN END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT nextval('s'), note(currval('s')) FROM t LOOP  END LOOP; END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT nextval('s'), note(currval('s')) FROM t LOOP  END LOOP; EXCEPTION WHEN division_by_zero THEN END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT nextval('s') AS a, currval('s') AS b FROM t LOOP PERFORM note(r.b); END LOOP; END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT nextval('s') AS a, currval('s') AS b FROM t LOOP PERFORM note(r.b); END LOOP; EXCEPTION WHEN division_by_zero THEN END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n, CASE WHEN n > 1 THEN note(70 / (n - 1)) END FROM t LOOP PERFORM note(-r.n); EXIT WHEN r.n = 12; END LOOP; END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n, CASE WHEN n > 1 THEN note(70 / (n - 1)) END FROM t LOOP PERFORM note(-r.n); EXIT WHEN r.n = 12; END LOOP; EXCEPTION WHEN division_by_zero THEN END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n, coalesce(nullif(n % 2, 0), note(n)), n > 3 AND note(n) > 0 FROM t ORDER BY 1 DESC LOOP EXIT WHEN r.n = 55; END LOOP; END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n, coalesce(nullif(n % 2, 0), note(n)), n > 3 AND note(n) > 0 FROM t ORDER BY 1 DESC LOOP EXIT WHEN r.n = 55; END LOOP; EXCEPTION WHEN division_by_zero THEN END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT marked() AS n FROM t LOOP INSERT INTO marks VALUES (1); PERFORM note(r.n); END LOOP; END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT marked() AS n FROM t LOOP INSERT INTO marks VALUES (1); PERFORM note(r.n); END LOOP; EXCEPTION WHEN division_by_zero THEN END $$
+SELECT told()
+-- Each turn concerns another row, so the calls that came too early gave the right results.
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT t.n FROM t JOIN keyless k ON k.n = t.n WHERE NOT is_marked(t.n + k.n - k.n) LOOP INSERT INTO marks VALUES (r.n); END LOOP; END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT t.n FROM t JOIN keyless k ON k.n = t.n WHERE NOT is_marked(t.n + k.n - k.n) LOOP INSERT INTO marks VALUES (r.n); END LOOP; EXCEPTION WHEN division_by_zero THEN END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT * FROM (SELECT n, note(n) AS m FROM t) u LOOP INSERT INTO marks VALUES (r.n); END LOOP; END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT * FROM (SELECT n, note(n) AS m FROM t) u LOOP INSERT INTO marks VALUES (r.n); END LOOP; EXCEPTION WHEN division_by_zero THEN END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN WITH u AS (UPDATE t SET m = 1 WHERE n < 15 RETURNING n) SELECT n FROM u LOOP EXIT; END LOOP; END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN WITH u AS (UPDATE t SET m = 1 WHERE n < 15 RETURNING n) SELECT n FROM u LOOP EXIT; END LOOP; EXCEPTION WHEN division_by_zero THEN END $$
+SELECT told()
+-- They did not.
+? DO $$ DECLARE r record; BEGIN FOR r IN SELECT t.n FROM t JOIN keyless k ON k.n = t.n WHERE NOT is_marked(t.n + k.n - k.n) LOOP INSERT INTO marks VALUES (r.n + 20); END LOOP; RAISE EXCEPTION USING ERRCODE = 'P00' || marked(); END $$
+SELECT told() IS NULL
+? DO $$ DECLARE r record; BEGIN FOR r IN SELECT t.n FROM t JOIN keyless k ON k.n = t.n WHERE NOT is_marked(t.n + k.n - k.n) LOOP INSERT INTO marks VALUES (r.n + 20); END LOOP; RAISE EXCEPTION USING ERRCODE = 'P00' || marked(); EXCEPTION WHEN division_by_zero THEN END $$
+SELECT told() IS NULL
+? DO $$ DECLARE r record; BEGIN PERFORM nextval('s'); FOR r IN SELECT * FROM (SELECT n, note(n) AS m FROM t) u LOOP EXIT; END LOOP; RAISE EXCEPTION USING ERRCODE = 'P' || upper(left(md5((SELECT events FROM log) || currval('s')), 4)); END $$
+SELECT told()
+? DO $$ DECLARE r record; BEGIN PERFORM nextval('s'); FOR r IN SELECT * FROM (SELECT n, note(n) AS m FROM t) u LOOP PERFORM note(-r.n), note(nextval('s')); END LOOP; RAISE EXCEPTION USING ERRCODE = 'P' || upper(left(md5((SELECT events FROM log) || currval('s')), 4)); END $$
+SELECT told()
+? DO $$ DECLARE r record; BEGIN PERFORM nextval('s'); FOR r IN WITH u AS (SELECT n, note(n) AS m FROM t) SELECT * FROM u LOOP EXIT; END LOOP; RAISE EXCEPTION USING ERRCODE = 'P' || upper(left(md5((SELECT events FROM log) || currval('s')), 4)); END $$
+SELECT told()
+? DO $$ DECLARE r record; BEGIN PERFORM nextval('s'); FOR r IN WITH u AS (SELECT n, note(n) AS m FROM t) SELECT * FROM u LOOP PERFORM note(-r.n), note(nextval('s')); END LOOP; RAISE EXCEPTION USING ERRCODE = 'P' || upper(left(md5((SELECT events FROM log) || currval('s')), 4)); END $$
+SELECT told()
+? DO $$ DECLARE r record; BEGIN PERFORM nextval('s'); FOR r IN SELECT n, note(n) AS m FROM t UNION ALL SELECT 0, 0 LOOP EXIT; END LOOP; RAISE EXCEPTION USING ERRCODE = 'P' || upper(left(md5((SELECT events FROM log) || currval('s')), 4)); END $$
+SELECT told()
+? DO $$ DECLARE r record; BEGIN PERFORM nextval('s'); FOR r IN SELECT n, note(n) AS m FROM t UNION ALL SELECT 0, 0 LOOP PERFORM note(-r.n), note(nextval('s')); END LOOP; RAISE EXCEPTION USING ERRCODE = 'P' || upper(left(md5((SELECT events FROM log) || currval('s')), 4)); END $$
+SELECT told()
+? DO $$ DECLARE r record; BEGIN PERFORM nextval('s'); FOR r IN SELECT n, note(n) AS m FROM t OFFSET 1 LOOP EXIT; END LOOP; RAISE EXCEPTION USING ERRCODE = 'P' || upper(left(md5((SELECT events FROM log) || currval('s')), 4)); END $$
+SELECT told()
+? DO $$ DECLARE r record; BEGIN PERFORM nextval('s'); FOR r IN SELECT n, note(n) AS m FROM t OFFSET 1 LOOP PERFORM note(-r.n), note(nextval('s')); END LOOP; RAISE EXCEPTION USING ERRCODE = 'P' || upper(left(md5((SELECT events FROM log) || currval('s')), 4)); END $$
+SELECT told()
+? DO $$ DECLARE r record; BEGIN PERFORM nextval('s'); FOR r IN SELECT * FROM (SELECT n, nextval('s') AS m FROM t) u LOOP EXIT; END LOOP; RAISE EXCEPTION USING ERRCODE = 'P' || upper(left(md5((SELECT events FROM log) || currval('s')), 4)); END $$
+SELECT told()
+? DO $$ DECLARE r record; BEGIN PERFORM nextval('s'); FOR r IN SELECT * FROM (SELECT n, nextval('s') AS m FROM t) u LOOP PERFORM note(-r.n), note(nextval('s')); END LOOP; RAISE EXCEPTION USING ERRCODE = 'P' || upper(left(md5((SELECT events FROM log) || currval('s')), 4)); END $$
+SELECT told()
+? DO $$ DECLARE r record; BEGIN PERFORM nextval('s'); FOR r IN WITH u AS (SELECT n, nextval('s') AS m FROM t) SELECT * FROM u LOOP EXIT; END LOOP; RAISE EXCEPTION USING ERRCODE = 'P' || upper(left(md5((SELECT events FROM log) || currval('s')), 4)); END $$
+SELECT told()
+? DO $$ DECLARE r record; BEGIN PERFORM nextval('s'); FOR r IN WITH u AS (SELECT n, nextval('s') AS m FROM t) SELECT * FROM u LOOP PERFORM note(-r.n), note(nextval('s')); END LOOP; RAISE EXCEPTION USING ERRCODE = 'P' || upper(left(md5((SELECT events FROM log) || currval('s')), 4)); END $$
+SELECT told()
+DO $$ BEGIN PERFORM nextval('s'), note(currval('s')) FROM t; END $$
+SELECT told()
+
+## a loop FOR UPDATE passes over the rows that its body has changed (connected to it)
+CREATE TABLE t (n int PRIMARY KEY, m int DEFAULT 0); CREATE TABLE log (events text); INSERT INTO log VALUES (''); CREATE SEQUENCE s
+CREATE TABLE marks (n int); CREATE TABLE keyless (n int); CREATE TABLE parts (n int PRIMARY KEY) PARTITION BY RANGE (n)
+CREATE TABLE low PARTITION OF parts FOR VALUES FROM (0) TO (20); CREATE TABLE high PARTITION OF parts DEFAULT
+CREATE FUNCTION note(n bigint) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN UPDATE log SET events = events || ' ' || n; RETURN n; END $$
+CREATE FUNCTION is_marked(k int) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN RETURN EXISTS (SELECT FROM marks WHERE n = k); END $$
+CREATE FUNCTION marked() RETURNS bigint LANGUAGE sql AS $$ SELECT count(*) FROM marks $$
+CREATE FUNCTION told() RETURNS text LANGUAGE plpgsql AS $$ DECLARE e text := (SELECT events FROM log); BEGIN
+  UPDATE log SET events = ''; DELETE FROM marks; DELETE FROM t; DELETE FROM keyless; DELETE FROM parts; ALTER SEQUENCE s RESTART;
+  INSERT INTO t SELECT generate_series(1, 70); INSERT INTO keyless SELECT n FROM t; INSERT INTO parts SELECT n FROM t; RETURN e; END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n FROM t ORDER BY n FOR UPDATE LOOP PERFORM note(r.n); DELETE FROM t WHERE n = r.n + 3; END LOOP; END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n FROM t ORDER BY n FOR UPDATE LOOP PERFORM note(r.n); DELETE FROM t WHERE n = r.n + 3; END LOOP; EXCEPTION WHEN division_by_zero THEN END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n FROM keyless ORDER BY n FOR UPDATE LOOP PERFORM note(r.n); DELETE FROM keyless WHERE n = r.n + 3; END LOOP; END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n FROM keyless ORDER BY n FOR UPDATE LOOP PERFORM note(r.n); DELETE FROM keyless WHERE n = r.n + 3; END LOOP; EXCEPTION WHEN division_by_zero THEN END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n FROM parts ORDER BY n FOR UPDATE LOOP PERFORM note(r.n); DELETE FROM parts WHERE n = r.n + 3; END LOOP; END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n FROM parts ORDER BY n FOR UPDATE LOOP PERFORM note(r.n); DELETE FROM parts WHERE n = r.n + 3; END LOOP; EXCEPTION WHEN division_by_zero THEN END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n FROM t ORDER BY n FOR SHARE LOOP PERFORM note(r.n); UPDATE t SET m = 1 WHERE n = r.n * 2; END LOOP; END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n FROM t ORDER BY n FOR SHARE LOOP PERFORM note(r.n); UPDATE t SET m = 1 WHERE n = r.n * 2; END LOOP; EXCEPTION WHEN division_by_zero THEN END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT t.n FROM t JOIN keyless k USING (n) ORDER BY n FOR UPDATE OF k LOOP PERFORM note(r.n); UPDATE t SET m = 1; DELETE FROM keyless WHERE n > 40; END LOOP; END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT t.n FROM t JOIN keyless k USING (n) ORDER BY n FOR UPDATE OF k LOOP PERFORM note(r.n); UPDATE t SET m = 1; DELETE FROM keyless WHERE n > 40; END LOOP; EXCEPTION WHEN division_by_zero THEN END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n FROM t ORDER BY n FOR UPDATE LOOP PERFORM note(r.n); BEGIN DELETE FROM t; PERFORM 1 / 0; EXCEPTION WHEN division_by_zero THEN END; END LOOP; END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n FROM t ORDER BY n FOR UPDATE LOOP PERFORM note(r.n); BEGIN DELETE FROM t; PERFORM 1 / 0; EXCEPTION WHEN division_by_zero THEN END; END LOOP; EXCEPTION WHEN division_by_zero THEN END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n FROM t ORDER BY n LIMIT 30 FOR UPDATE SKIP LOCKED LOOP PERFORM note(r.n); DELETE FROM t WHERE n = r.n; END LOOP; END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n FROM t ORDER BY n LIMIT 30 FOR UPDATE SKIP LOCKED LOOP PERFORM note(r.n); DELETE FROM t WHERE n = r.n; END LOOP; EXCEPTION WHEN division_by_zero THEN END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n FROM t ORDER BY n LOOP PERFORM note(r.n); DELETE FROM t; END LOOP; END $$
+SELECT told()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT n FROM t ORDER BY n LOOP PERFORM note(r.n); DELETE FROM t; END LOOP; EXCEPTION WHEN division_by_zero THEN END $$
+SELECT told()
+DO $$ DECLARE r record; c CURSOR FOR SELECT n FROM t ORDER BY n FOR UPDATE; BEGIN FOR r IN c LOOP PERFORM note(r.n); DELETE FROM t WHERE n = r.n + 2; END LOOP; END $$
+SELECT told()
+DO $$ DECLARE r record; c CURSOR FOR SELECT n FROM t ORDER BY n FOR UPDATE; BEGIN FOR r IN c LOOP PERFORM note(r.n); DELETE FROM t WHERE n = r.n + 2; END LOOP; EXCEPTION WHEN division_by_zero THEN END $$
+SELECT told()
+? DO $$ DECLARE r record; k int := 0; BEGIN FOR r IN SELECT n FROM t ORDER BY n LIMIT 30 FOR UPDATE LOOP k := k + r.n; DELETE FROM t WHERE n = 20; END LOOP; RAISE EXCEPTION USING ERRCODE = 'P0' || k; END $$

@@ -66,7 +66,7 @@ pub struct Query<'a>(&'a Connection, Text);
 
 impl<'a> Query<'a> {
     pub fn new(connection: &'a Connection, sql: &str) -> Self {
-        Self(connection, Text::new(sql))
+        Self(connection, crate::sqlite::draft::text(sql))
     }
 
     /// `visit` says whether to go on. Returns whether the rows have ended.

@@ -33,7 +33,7 @@ pub fn view(context: &Context, pretty: bool, view: &View) -> Option<String> {
 
     // A dump is made of this text, so it must be seen to read the same columns as the view does.
     let uses = |query: &ast::Query, sources, path| {
-        let mut binder = Binder::for_definition(&context.catalog, true);
+        let mut binder = Binder::for_definition(&context.catalog, true).checking_view();
         (binder.view_sources, binder.path) = (sources, std::borrow::Cow::Borrowed(path));
         binder.subquery(query).ok()?;
         // The spelling names the types that a literal only implied.
