@@ -547,6 +547,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A stream failed if it read on during a takeover](bug-a-stream-failed-during-a-takeover.md) | fixed |
 | sessions | [A query committed its first part, and then reported a syntax error](bug-a-syntax-error-came-after-a-commit.md) | fixed |
 | sessions | [A wait for an advisory lock never ended after its node was replaced](bug-a-wait-for-an-advisory-lock-never-ended.md) | fixed |
+| sessions | [An empty file passed `HEADER MATCH`, and a misspelt setting was accepted](bug-an-empty-file-and-a-misspelt-setting-passed.md) | fixed |
 | sessions | [An id from before a question was given again](bug-an-id-before-a-question-was-given-again.md) | fixed |
 | sessions | [An application's setting is NULL once it is undone](bug-an-undone-setting-was-null.md) | fixed |
 | sessions | [The answers of a first run came with 40003](bug-answers-of-a-first-run-came-with-40003.md) | fixed |

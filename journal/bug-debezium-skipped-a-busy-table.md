@@ -12,6 +12,7 @@ No rule could keep them one: it would come before the chunk's writer in the seri
 We first went by its `application_name`. An independent test, run by a model, showed that any session of that name then lost its row locks, and paid one job twice.
 We then went by its statements alone, and another such test spent one balance twice with a ledger's row that looked like a watermark.
 Now it takes both the name and the whole pattern: the session has inserted `('X-open', 'snapshot-window-open', ...)`, its reads hold no lock, and its first write inserts the matching close or deletes that row.
+Any client can take the name, so its role must also have the right to use a slot, which is `SELECT` on the whole database.
 A later write in that transaction gets 0A000. It costs each write a look at its first argument.
 
 With Debezium 3.7.1 and a writer in every chunk, 10 of 1,000 rows arrived before, and all arrive now, with either kind of watermark.
@@ -30,4 +31,5 @@ Let T read a chunk, and let its client then pause. W changes a row of that chunk
 | Commit T after W | T read what W overwrote, so it is before W. Whoever saw W without T puts it after. That is a cycle |
 
 The argument does not depend on how T is recognised, and its statements are those of any program that reads and then inserts. So only the last is left, and it must be confined to a client that is known to want it.
+One could refuse T only if something has seen W without it, as serializable snapshot isolation does. But the feed has always seen that, and so has every past moment between the two, and neither is a reader that an owner could note.
 What commits is two serializable transactions: the reads, and a write of one row that holds nothing of them. That stays open, and its test is `known_bug_debeziums_closing_watermark_is_not_serializable`.

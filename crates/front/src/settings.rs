@@ -389,7 +389,8 @@ impl Settings {
             None if !name.split('.').all(is_word) => {
                 fail!(INVALID_NAME, "invalid configuration parameter name \"{name}\"")
             }
-            None | Some((_, _, Kind::Free)) => value,
+            None => sql::check_reserved_prefix(name).map(|()| value)?,
+            Some((_, _, Kind::Free)) => value,
             Some((_, _, Kind::Fixed)) => fail!(FIXED_SETTING, "parameter \"{name}\" cannot be changed"),
             Some((_, _, Kind::Only(spellings))) if is_one_of(&value, spellings) => return Ok(()),
             Some((_, _, Kind::Only(_))) => {

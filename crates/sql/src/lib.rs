@@ -99,6 +99,7 @@ pub use staging::Staging;
 pub use statement::{
     Argument, Arguments, Effect, Flow, Format, Formats, IfWrites, Piece, Settings, Source, Statement,
 };
+pub use stored::check_reserved_prefix;
 pub use system::{
     Activity, DatabaseDetails, ListedDatabases, ListedLock, ListedRole, SERVER_VERSION_NUMBER, SessionState,
     Sessions, Signal,

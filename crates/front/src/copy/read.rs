@@ -138,6 +138,10 @@ impl Reader {
             CopyFormat::Csv if last == END_MARKER => self.row(&last)?,
             _ => self.line(&last)?,
         }
+        // A header that never came counts as an empty line. A failed export leaves such a file.
+        if self.header_due && self.options.checks_header {
+            self.row(b"")?;
+        }
         self.end_batch();
         Ok(std::mem::take(&mut self.full_batches))
     }

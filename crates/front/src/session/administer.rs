@@ -101,6 +101,9 @@ impl<B: Backend> Session<'_, B> {
             change.role = self.access.current().name.to_string();
         }
         self.access.check_change(&change)?;
+        if let RoleAction::Reset { name: Some(name), .. } = &change.action {
+            sql::check_reserved_prefix(crate::roles::details::chosen_limit(name).unwrap_or(name))?;
+        }
         let RoleAction::Set { database, name, values } = &mut change.action else { return Ok(change) };
         let name = crate::roles::details::chosen_limit(name).unwrap_or(name);
         let value = if values.is_empty() { self.show(name)? } else { Settings::text_to_store(name, values)? };

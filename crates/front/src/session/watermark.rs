@@ -8,7 +8,7 @@
 //! After any error it skips the rest of the table. So its requests [wait out](Backend::set_patient) a failure, and a watermark
 //! whose commit is in doubt is sent again, in a way that cannot store it twice.
 
-use sql::{Arguments, Effect, Statement};
+use sql::{Arguments, Effect, Privileges, Statement};
 use values::{Result, SqlError, SqlState};
 
 use super::Session;
@@ -92,8 +92,10 @@ impl Watermark {
 }
 
 impl<B: Backend> Session<'_, B> {
+    /// Anyone can take its name, so it must have the right to replicate too.
     pub(super) fn is_debezium(&self) -> bool {
         self.settings.current.application_name() == DEBEZIUM
+            && self.privileges_of_feed().contains(Privileges::SELECT)
     }
 
     /// With `read.only`, its watermarks are values of `pg_current_snapshot()`. It compares them only with the feed's transaction

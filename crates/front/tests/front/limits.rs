@@ -58,11 +58,42 @@ async fn stored_settings_reach_new_sessions_in_order_of_precedence() {
         ("ALTER DATABASE absent SET statement_timeout = 1", "3D000"),
         ("ALTER ROLE nobody SET statement_timeout = 1", "42704"),
         ("ALTER ROLE merchant SET timezone = 'Nowhere'", "22023"),
-        ("ALTER ROLE merchant SET bucketbound.max_sise = 1", "42704"),
+        ("ALTER ROLE merchant SET bucketbound.max_sise = 1", "42602"),
         ("ALTER ROLE merchant CONNECTION LIMIT -2", "22023"),
         ("ALTER DATABASE pg_access SET statement_timeout = 1", "42501"),
     ] {
         assert_eq!(ask(&administrator, mistake).await, told, "{mistake}");
+    }
+}
+
+#[tokio::test]
+async fn a_misspelt_setting_of_ours_is_refused_on_every_route() {
+    let (server, administrator) = platform().await;
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    for sql in [
+        "SET bucketbound.asof = '2020-01-01'",
+        "BEGIN; SET LOCAL \"Bucketbound\".as.of = 1",
+        "RESET bucketbound.asof",
+        "SET bucketbound.asof TO DEFAULT",
+        "SELECT set_config('BucketBound.asof', '', false)",
+        "DO $$ BEGIN SET LOCAL bucketbound.asof = 1; END $$",
+        "DO $$ BEGIN PERFORM set_config('bucketbound.asof', '', true); END $$",
+        "CREATE FUNCTION f() RETURNS int SET bucketbound.asof = 1 LANGUAGE sql AS 'SELECT 1'",
+        "ALTER ROLE merchant SET bucketbound.asof = 1",
+        "ALTER ROLE merchant IN DATABASE mine RESET bucketbound.asof",
+    ] {
+        assert_eq!(ask(&merchant, sql).await, "42602", "{sql}");
+        ask(&merchant, "ROLLBACK").await;
+    }
+    assert_eq!(ask(&administrator, "ALTER DATABASE mine SET bucketbound.asof = 1").await, "42602");
+    assert_eq!(ask(&merchant, "SHOW bucketbound.asof").await, "42704");
+    assert_eq!(ask(&merchant, "SET bucketbounds.asof = 1; SHOW bucketbounds.asof").await, "1");
+
+    let (server, _) = crate::Server::with_table().await;
+    for option in [["options", "-c bucketbound.asof=2020-01-01"], ["bucketbound.read", "leased"]] {
+        let mut client = Wire::new(server.accept().0);
+        client.write(&startup(&[["user", "postgres"], option].concat())).await;
+        client.expect("E(42602) closed").await;
     }
 }
 

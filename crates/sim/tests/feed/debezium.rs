@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use futures::future::join_all;
+use lab::client::{Connection, Login};
 use sim::{Cluster, Dice};
 
 use super::{SECOND, ask, ask_as, on_one_node, one_node::on_the_first_of};
@@ -50,6 +51,32 @@ fn only_debeziums_watermark_commits_after_its_chunk_has_changed() {
             }
         }
         assert_eq!(ask(cluster, "SELECT count(*) FROM shop.signals WHERE kind LIKE '%close'").await, "1");
+    });
+}
+
+#[test]
+fn a_role_that_may_not_replicate_gains_nothing_by_debeziums_name() {
+    on_one_node(100 * SECOND, async |cluster| {
+        assert_eq!(
+            ask(cluster, "CREATE ROLE clerk LOGIN; GRANT CONNECT ON DATABASE shop TO clerk").await,
+            ""
+        );
+        let tables =
+            "CREATE TABLE signals (id text, kind text); GRANT SELECT, INSERT ON signals, balance TO clerk";
+        assert_eq!(ask_as(cluster, "postgres", "shop", tables).await, "");
+        let login = Login { user: "clerk".into(), database: "shop".into(), password: None };
+        let mut client = Connection::open(cluster.connect(0).unwrap(), &login).await.unwrap();
+        let signal = |edge| format!("INSERT INTO signals VALUES ('7-{edge}', 'snapshot-window-{edge}')");
+        for sql in [NAME, "BEGIN", &signal("open"), "COMMIT", "BEGIN; TABLE balance"] {
+            client.query(sql).await.unwrap();
+        }
+        assert_eq!(ask(cluster, PAY).await, "");
+        let closed = client.query(&signal("close")).await.and(client.query("COMMIT").await);
+        assert_eq!(closed.err().as_ref().and_then(|it| it.code()), Some("40001"));
+        assert_eq!(
+            ask_as(cluster, "clerk", "shop", &format!("{NAME}; SELECT pg_current_snapshot()")).await,
+            "0A000"
+        );
     });
 }
 

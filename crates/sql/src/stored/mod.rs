@@ -42,5 +42,5 @@ pub use compile::Programs;
 pub use lead::Stage;
 pub use overlap::Overlap;
 pub use running::Running;
-pub use settings::{checked_setting, is_applications_own};
+pub use settings::{check_reserved_prefix, checked_setting, is_applications_own};
 pub use trigger::Firing;

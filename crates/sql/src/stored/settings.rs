@@ -4,7 +4,7 @@
 //! By then the transaction may have committed, so we take only what the session is sure to.
 
 use catalog::namespace::Path;
-use values::{Result, SqlError, Zone, fail, quote_identifier};
+use values::{Result, SqlError, SqlState, Zone, fail, quote_identifier};
 
 use super::frame::{Frame, Outcome};
 use crate::{
@@ -25,8 +25,29 @@ pub fn is_applications_own(name: &str) -> bool {
     })
 }
 
+/// The settings that we add to PostgreSQL's.
+const OURS: [&str; 7] =
+    ["as_of", "max_size", "reads", "replica_checks", "retention", "statement_memory", "write_rate"];
+
+/// Refuses a name that has our prefix and is none of our settings. A misspelt `as_of` would read the present.
+pub fn check_reserved_prefix(name: &str) -> Result<()> {
+    match name.split_once('.') {
+        Some((family, rest))
+            if family.eq_ignore_ascii_case("bucketbound")
+                && !OURS.iter().any(|it| it.eq_ignore_ascii_case(rest)) =>
+        {
+            let message = format!("invalid configuration parameter name \"{name:.100}\"");
+            Err(SqlError::new(SqlState::INVALID_NAME, message)
+                .with_detail("\"bucketbound\" is a reserved prefix.")
+                .with_hint(format!("Its settings are {}.", OURS.join(", "))))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// The value as SHOW would give it. `None` stands for the default, which only the session knows.
 pub fn checked_setting(name: &str, value: Option<&str>) -> Result<Option<String>> {
+    check_reserved_prefix(name)?;
     let is_one_of =
         |words: &str| value.is_none_or(|it| words.split(' ').any(|word| word.eq_ignore_ascii_case(it)));
     let is_amount = |units: &[&str]| {

@@ -25,6 +25,10 @@ COPY t FROM STDIN CSV FORCE NOT NULL name, note \data ,,
 COPY t FROM STDIN (FORMAT csv, HEADER MATCH) \data name,"amount",note|a,2,b
 COPY t FROM STDIN (FORMAT csv, HEADER MATCH) \data name,note,amount|a,2,3
 COPY t FROM STDIN (FORMAT csv, HEADER MATCH) \data name,amount|a,2,3
+COPY t FROM STDIN (FORMAT csv, HEADER MATCH)
+COPY t (name) FROM STDIN (HEADER MATCH)
+COPY t FROM STDIN (FORMAT csv, HEADER MATCH) \data \.
+COPY t FROM STDIN (FORMAT csv, HEADER)
 COPY t FROM STDIN (FORMAT csv, FORCE_NULL (nothing)) \data a,2,3
 COPY t FROM STDIN (FORMAT csv, ENCODING 'WIN1252') \data é€,3,x
 COPY t FROM STDIN (FORMAT csv, ENCODING 'latin1') \data é,4,x
