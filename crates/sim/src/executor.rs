@@ -83,6 +83,8 @@ struct State {
     /// Numbers processes, tasks and timers.
     serial: u64,
     living: BTreeMap<usize, Tenant>,
+    /// No timer of a running process is due before this, so most polls need not look at them all.
+    timers_sleep_until: Duration,
     trace: u64,
     first_panic: Option<String>,
     work_is_free: bool,
@@ -99,13 +101,24 @@ impl State {
         running.filter_map(|tenant| tenant.clock.reaches(tenant.timers.first_key_value()?.0.0)).min()
     }
 
+    fn set_timer(&mut self, process: usize, key: (Duration, u64), waker: &Waker) {
+        let Some(tenant) = self.living.get_mut(&process) else { return };
+        tenant.timers.insert(key, waker.clone());
+        self.timers_sleep_until =
+            self.timers_sleep_until.min(tenant.clock.reaches(key.0).unwrap_or(Duration::MAX));
+    }
+
     fn fire_timers(&mut self) {
+        if self.now < self.timers_sleep_until {
+            return;
+        }
         for tenant in self.living.values_mut().filter(|tenant| !tenant.paused) {
             let reading = tenant.clock.read(self.now);
             while let Some(due) = tenant.timers.first_entry().filter(|first| first.key().0 <= reading) {
                 due.remove().wake();
             }
         }
+        self.timers_sleep_until = self.next_timer().unwrap_or(Duration::MAX);
     }
 }
 
@@ -166,7 +179,7 @@ impl Executor {
     pub fn wake_at(&self, time: Duration, waker: Waker) {
         let mut state = self.state.lock();
         let key = (time, state.number());
-        state.living.get_mut(&WORLD).map(|world| world.timers.insert(key, waker));
+        state.set_timer(WORLD, key, &waker);
     }
 
     /// Adds bytes that a node has sent to the trace.
@@ -269,6 +282,12 @@ impl Executor {
         None
     }
 
+    /// For a change that may bring a process's timers forward.
+    fn retime(&self, process: usize, act: impl FnOnce(&mut Tenant, Duration)) {
+        self.with(process, act);
+        self.state.lock().timers_sleep_until = Duration::ZERO;
+    }
+
     /// Drops every task, since tasks and the executor keep each other alive.
     pub fn clear(&self) {
         let living = mem::take(&mut self.state.lock().living);
@@ -314,7 +333,7 @@ impl Process {
     }
 
     pub fn resume(&self) {
-        self.executor.with(self.id, |tenant, _| {
+        self.executor.retime(self.id, |tenant, _| {
             tenant.paused = false;
             self.executor.ready.lock().append(&mut tenant.parked);
         });
@@ -351,12 +370,12 @@ impl Process {
     }
 
     pub fn set_clock_speed(&self, percent: u64) {
-        self.executor.with(self.id, |tenant, now| tenant.clock.set_speed(now, percent));
+        self.executor.retime(self.id, |tenant, now| tenant.clock.set_speed(now, percent));
     }
 
     /// The monotonic clock can only jump ahead, but the wall clock goes either way.
     pub fn jump_clocks(&self, ahead: Duration, wall_micros: i64) {
-        self.executor.with(self.id, |tenant, now| {
+        self.executor.retime(self.id, |tenant, now| {
             tenant.clock.jump(now, ahead);
             tenant.wall_offset += wall_micros;
         });
@@ -429,14 +448,12 @@ impl Future for Sleep {
     type Output = ();
 
     fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<()> {
-        let poll = |tenant: &mut Tenant, now| {
-            if tenant.clock.read(now) >= self.key.0 {
-                return Poll::Ready(());
-            }
-            tenant.timers.insert(self.key, context.waker().clone());
-            Poll::Pending
-        };
-        self.process.executor.with(self.process.id, poll).unwrap_or(Poll::Pending)
+        let (mut state, process) = (self.process.executor.state.lock(), self.process.id);
+        if state.living.get(&process).is_some_and(|tenant| tenant.clock.read(state.now) >= self.key.0) {
+            return Poll::Ready(());
+        }
+        state.set_timer(process, self.key, context.waker());
+        Poll::Pending
     }
 }
 

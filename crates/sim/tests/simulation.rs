@@ -80,12 +80,20 @@ fn storms_read_the_past_while_it_is_being_deleted() {
 
 /// The promises hold on many more seeds. All of these take about a quarter of an hour on 32 cores.
 mod long_storm {
+    use std::ops::Range;
+
+    /// `./test seeds` moves every range, to try seeds that CI does not.
+    fn moved(seeds: Range<u64>) -> Range<u64> {
+        let by: u64 = std::env::var("SEEDS_MOVED_BY").map_or(0, |by| by.parse().expect("it is a number"));
+        seeds.start + by..seeds.end + by
+    }
+
     macro_rules! sweeps {
         ($($story:ident: $seeds:expr,)*) => {$(
             #[test]
             #[ignore = "takes every core; ./test runs it"]
             fn $story() {
-                super::holds(sim::Story::named(stringify!($story)).unwrap(), $seeds);
+                super::holds(sim::Story::named(stringify!($story)).unwrap(), moved($seeds));
             }
         )*};
     }
@@ -137,6 +145,18 @@ fn the_promises_hold_in_every_story() {
             scope.spawn(move || {
                 assert_eq!(STORIES.iter().skip(first).step_by(AT_ONCE).filter(fails).count(), 0)
             });
+        }
+    });
+}
+
+#[test]
+#[ignore = "a part of the test above, which ./test merge runs in its place"]
+fn the_first_seed_of_each_story_holds() {
+    let untried = parking_lot::Mutex::new(STORIES.iter());
+    let next = || untried.lock().next();
+    std::thread::scope(|scope| {
+        for _ in 0..cores() {
+            scope.spawn(|| std::iter::from_fn(next).for_each(|&story| drop(holds(story, 0..1))));
         }
     });
 }

@@ -1,14 +1,20 @@
-//! Upgrades and rollbacks under load. This build stands in for the next release, whose objects it otherwise cannot read.
+//! Upgrades and rollbacks under load. This build stands in for the next release, whose objects it otherwise cannot read,
+//! or runs beside the last release's own binary.
 
-use std::process::Stdio;
+use std::{
+    fs,
+    os::unix::fs::symlink,
+    path::{Path, PathBuf},
+    process::Stdio,
+};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bucket::{Bucket, envelope, format};
 use host::Host;
 use lab::{
     bucket::Faults,
     chaos::{self, Rig},
-    cluster::{Cache, Cluster},
+    cluster::{Cache, Cluster, Options},
     history::check,
 };
 use serde_json::Value;
@@ -19,12 +25,52 @@ use crate::support::*;
 const NEXT: &str = "--rehearse-next-format";
 const IS_NEXT: &str = "BUCKETBOUND_REHEARSE_NEXT_FORMAT";
 
-async fn restart(rig: &Rig, node: usize, on_next_release: bool) -> Result<()> {
-    rig.terminate(node).await;
-    rig.cluster.node(node).set_variable(IS_NEXT, on_next_release);
-    rig.revive(node, Cache::Empty).await?;
-    rig.await_service().await;
-    Ok(())
+/// An older release and a newer one.
+enum Releases {
+    ThisAndNext,
+    /// Nodes are started through `link`, which leads to `last` or to this build.
+    LastAndThis {
+        last: PathBuf,
+        link: PathBuf,
+    },
+}
+
+impl Releases {
+    fn formats(&self) -> [u8; 2] {
+        match self {
+            Self::ThisAndNext => [format::newest(), format::newest() + 1],
+            Self::LastAndThis { .. } => [format::newest() - 1, format::newest()],
+        }
+    }
+
+    /// A command's words, for the newer.
+    fn newer<'w>(&self, words: &[&'w str]) -> Vec<&'w str> {
+        words.iter().copied().chain(matches!(self, Self::ThisAndNext).then_some(NEXT)).collect()
+    }
+
+    /// For the node's next start.
+    fn choose(&self, cluster: &Cluster, node: usize, is_newer: bool) -> Result<()> {
+        match self {
+            Self::ThisAndNext => cluster.node(node).set_variable(IS_NEXT, is_newer),
+            Self::LastAndThis { last, link } => {
+                fs::remove_file(link)?;
+                symlink(if is_newer { Path::new(BINARY) } else { last }, link)?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn restart(&self, rig: &Rig, node: usize, is_newer: bool) -> Result<()> {
+        rig.terminate(node).await;
+        self.revive(rig, node, is_newer).await
+    }
+
+    async fn revive(&self, rig: &Rig, node: usize, is_newer: bool) -> Result<()> {
+        self.choose(&rig.cluster, node, is_newer)?;
+        rig.revive(node, Cache::Empty).await?;
+        rig.await_service().await;
+        Ok(())
+    }
 }
 
 async fn shown(cluster: &Cluster) -> Result<Value> {
@@ -47,26 +93,52 @@ async fn assert_it_stops(cluster: &Cluster, node: usize) -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_is_upgraded_rolled_back_and_upgraded_past_a_paused_node() -> Result<()> {
-    let (dir, old, new) = (tempfile::tempdir()?, format::newest(), format::newest() + 1);
-    let rig = Rig::start(options(dir.path(), 3, &["--collect-eagerly"]), chaos::shape(3, 24, 20), 1).await?;
-    let cluster = &rig.cluster;
+    let dir = tempfile::tempdir()?;
+    let rig =
+        upgrade_roll_back_and_upgrade(options(dir.path(), 3, &["--collect-eagerly"]), Releases::ThisAndNext)
+            .await?;
+    assert!(complaint(&rig.cluster, &["verify"]).await?.contains("needs a newer release"));
+    Ok(())
+}
 
-    restart(&rig, 0, true).await?;
-    let refusal = complaint(cluster, &["upgrade", "--finish", NEXT]).await?;
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs the last release's binary; ./test long builds it"]
+async fn the_last_release_runs_beside_this_one_through_an_upgrade_and_back() -> Result<()> {
+    let last = PathBuf::from(std::env::var_os("LAST_RELEASE").context("LAST_RELEASE must name its binary")?);
+    let (dir, links) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let link = links.path().join("bucketbound");
+    symlink(&last, &link)?;
+    let options = Options { binary: link.clone(), ..options(dir.path(), 3, &["--collect-eagerly"]) };
+    upgrade_roll_back_and_upgrade(options, Releases::LastAndThis { last, link }).await.map(drop)
+}
+
+async fn upgrade_roll_back_and_upgrade(options: Options, releases: Releases) -> Result<Rig> {
+    let rig = Rig::start(options, chaos::shape(3, 24, 20), 1).await?;
+    let (cluster, [old, new], finish) =
+        (&rig.cluster, releases.formats(), releases.newer(&["upgrade", "--finish"]));
+
+    releases.restart(&rig, 0, true).await?;
+    let refusal = complaint(cluster, &finish).await?;
     let names = |node| refusal.contains(&rig.wires.proxy_address(node).to_string());
     assert_eq!([0, 1, 2].map(names), [false, true, true], "{refusal}");
-    restart(&rig, 1, true).await?;
-    restart(&rig, 2, true).await?;
+    // Each release recovers a log of the other's.
+    for (node, is_newer) in [(0, true), (1, false)] {
+        rig.kill(node).await;
+        rig.await_service().await;
+        releases.revive(&rig, node, is_newer).await?;
+    }
+    releases.restart(&rig, 1, true).await?;
+    releases.restart(&rig, 2, true).await?;
     assert_eq!(shown(cluster).await?["format"], old);
     for node in rig.nodes() {
-        restart(&rig, node, false).await?;
+        releases.restart(&rig, node, false).await?;
     }
 
-    restart(&rig, 0, true).await?;
-    restart(&rig, 1, true).await?;
+    releases.restart(&rig, 0, true).await?;
+    releases.restart(&rig, 1, true).await?;
     rig.workload.ambush(2, SECOND).await;
     cluster.node(2).pause().await;
-    let finishes = async || Ok(command(cluster, &["upgrade", "--finish", NEXT]).await?.status.success());
+    let finishes = async || Ok(command(cluster, &finish).await?.status.success());
     eventually("the paused node is sealed, and the upgrade ends", finishes).await?;
     assert_eq!(shown(cluster).await?["format"], new);
     until_all_write(cluster, new).await?;
@@ -74,16 +146,16 @@ async fn a_cluster_is_upgraded_rolled_back_and_upgraded_past_a_paused_node() -> 
     cluster.node(2).resume();
     assert_it_stops(cluster, 2).await?;
 
+    releases.choose(cluster, 2, false)?;
     let refusal = cluster.node(2).restart(Cache::Kept).await.unwrap_err().to_string();
     assert!(refusal.contains("object cluster/format needs a newer release"), "{refusal}");
-    assert!(complaint(cluster, &["verify"]).await?.contains("needs a newer release"));
-    restart(&rig, 2, true).await?;
+    releases.restart(&rig, 2, true).await?;
     let (history, crashes) = rig.finish().await?;
     let findings = check(&history);
     assert!(findings.passed(), "{findings}");
     assert!(matches!(&crashes[..], [only] if only.starts_with("node 2 ended by itself")), "{crashes:#?}");
-    printed(cluster, &["verify", NEXT]).await?;
-    Ok(())
+    printed(cluster, &releases.newer(&["verify"])).await?;
+    Ok(rig)
 }
 
 #[tokio::test]
