@@ -8,4 +8,4 @@ An independent test of the operator's tools, run by a model, stopped an owner of
 
 To choose the name by the active format would move the break to `upgrade --finish`. So a query of the parent always heeds both names, and takes both until the upgrade is finished. A replay keeps to the names that its first run took.
 
-The test is `a_keyless_partitions_row_is_locked_by_the_last_releases_name_too`.
+The former name and its test went [with format 12](no-node-writes-format-12.md).

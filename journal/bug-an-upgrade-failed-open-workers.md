@@ -8,4 +8,4 @@ An independent test of b8d66375, run by a model, upgraded a cluster from a3d8876
 
 **Fix.** A first run that may call stored code always leaves a remark. One without any is replayed by the rule of the release that made it. Under format 12, a busy lock travels as a name of 32 bits.
 
-**Test.** `a_first_run_of_the_last_release_keeps_to_its_jobs`.
+That rule and its test went [with format 12](no-node-writes-format-12.md). The remark is still sent, since a node of format 13 looks for it.

@@ -139,7 +139,7 @@ impl Transaction for Agreeable {
         unreachable!()
     }
     fn rollback_to(&mut self, _: u32) {}
-    async fn commit(self, _: Vec<Routed>, _: &Cancel) -> Outcome {
+    async fn commit(&mut self, _: Vec<Routed>, _: &Cancel) -> Outcome {
         unreachable!()
     }
 }

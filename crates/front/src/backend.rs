@@ -92,16 +92,15 @@ pub(crate) fn unanswered(database: &str) -> SqlError {
 
 pub fn is_conflict(error: &SqlError) -> bool {
     // A drop is planned on whether the cluster has any roles yet.
-    error.halt == Some(Halt::Conflict)
-        || *error == sql::created_meanwhile(crate::roles::ROLES_DATABASE)
-        || sql::asking::Question::in_error(error).is_some()
+    error.halt == Some(Halt::Conflict) || *error == sql::created_meanwhile(crate::roles::ROLES_DATABASE)
 }
 
 /// What the client may now be told.
 #[derive(Debug, Default)]
 #[must_use]
 pub struct Outcome {
-    /// One for each statement before the error. None come with 40001, 40003 or a cancellation.
+    /// One for each statement before the error. None come with 40001, 40003 or a cancellation, unless the error is a
+    /// [question](SqlError::question). They are then of the statements that have become steps, and the rest have kept nothing.
     pub answers: Vec<Answer>,
     /// If every statement has its answer, the error belongs to the commit.
     pub error: Option<SqlError>,
@@ -350,5 +349,6 @@ pub trait Transaction: Send + 'static {
     fn rollback_to(&mut self, savepoint: u32);
 
     /// Runs the statements that arrived together with COMMIT, and commits. Only they are answered.
-    fn commit(self, statements: Vec<Routed>, cancel: &Cancel) -> impl Future<Output = Outcome> + Send;
+    /// After a [question](SqlError::question) it is still open, with its locks. After anything else it must be dropped.
+    fn commit(&mut self, statements: Vec<Routed>, cancel: &Cancel) -> impl Future<Output = Outcome> + Send;
 }

@@ -75,6 +75,11 @@ impl Proven<Results> {
         Self(Results::default())
     }
 
+    /// With how many statements came before it.
+    pub fn error(&self) -> Option<(usize, &values::SqlError)> {
+        Some((self.0.answers.len(), self.0.error.as_ref()?))
+    }
+
     pub fn is_success(&self) -> bool {
         self.0.error.is_none()
     }
@@ -85,6 +90,12 @@ impl Proven<Results> {
 
     pub fn tie(&mut self, reservation: sql::Reservation) {
         front::tie_answers(&mut self.0.answers, reservation);
+    }
+}
+
+impl<T> Proven<Result<T, values::SqlError>> {
+    pub fn error(&self) -> Option<&values::SqlError> {
+        self.0.as_ref().err()
     }
 }
 

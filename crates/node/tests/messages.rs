@@ -5,7 +5,7 @@ use std::{fs, path::Path};
 use syn::{Expr, punctuated::Punctuated, visit::Visit};
 
 /// The functions that may read one. None of them sends anything again.
-const ALLOWED: [(&str, &str); 5] = [
+const ALLOWED: [(&str, &str); 4] = [
     // These two read what the parser and the binder have said, before any stored code has run.
     ("session/local.rs", "run_without_tables"),
     ("session/presumed.rs", "is_ungrammatical"),
@@ -13,7 +13,6 @@ const ALLOWED: [(&str, &str); 5] = [
     ("session/transaction.rs", "not_committed"),
     // Drivers go by PostgreSQL's words for a plan that has changed.
     ("wire/reply.rs", "error"),
-    ("session/transaction.rs", "run_audited"),
 ];
 
 /// The functions in which a message is compared, searched or matched.

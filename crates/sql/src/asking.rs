@@ -1,47 +1,26 @@
 //! What a statement needs of its session, though its own words do not show it.
 //!
 //! A trigger may log the client's address, and a function may change a setting. To ready every statement for all such things
-//! would slow those that need none. So the engine fails with a [`Question`], and the session runs its transaction again with
-//! what was missing. If it is too late for that the client gets the 40001, and its retry is served.
+//! would slow those that need none. So the run [stops](crate::Stop::Asks) with a [`Question`] and keeps nothing, and the session
+//! sends the unanswered statements again with what was missing.
 
 use std::{net::SocketAddr, num::NonZeroU64, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use values::{Result, SqlError, SqlState};
+pub use values::{Question, Wants};
+use values::{Result, SqlError};
 
-use crate::sqlite::context::Context;
-
-const MESSAGE: &str = "the transaction was not committed: a function or a view needed more of its session";
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Wants(u8);
-
-bitflags::bitflags! {
-    impl Wants: u8 {
-        /// A [`Client`].
-        const CLIENT = 1;
-        /// How the owners of its database's views and functions stand now.
-        const LENDERS = 2;
-        /// All settings, what the session has drawn from sequences, and a long query's text.
-        const SESSION = 4;
-        /// [`Attention::Awaited`].
-        const ATTENTION = 8;
-        /// A hold for temporary tables.
-        const TEMPORARY = 16;
-    }
-}
-
-impl Wants {
-    /// All that a database may ask of a session that connected to another. That session serves other merchants too.
-    pub const OF_STRANGERS: Self = Self::CLIENT.union(Self::LENDERS);
-}
+use crate::{View, sqlite::context::Context};
 
 /// What a statement's session has told the engine, and what more it can.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Sender {
     pub client: Option<Arc<Client>>,
     pub attention: Attention,
     pub may_be_asked: Wants,
+    /// The session sends a [`View`] unless that is blank. None does in format 13.
+    pub sends_views: bool,
+    pub view: Option<Arc<View>>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -87,44 +66,34 @@ pub enum Attention {
 }
 
 impl Sender {
+    /// `None` if the session does not say.
+    pub(crate) fn view(&self) -> Option<&View> {
+        self.sends_views.then(|| self.view.as_deref().unwrap_or(View::blank()))
+    }
+
     pub(crate) fn size_in_bytes(&self) -> usize {
         self.client.as_ref().and_then(|it| it.query.as_ref()).map_or(0, |query| query.len())
+            + self.view.as_deref().map_or(0, View::size_in_bytes)
     }
 }
 
-pub struct Question {
-    pub wants: Wants,
-    /// The [hash](Question::hash) of the template of the statement that asks.
-    pub template: u64,
-    pub database: String,
+/// For [`Question::template`].
+pub fn hash(template: &str) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(template.as_bytes())
 }
 
-impl Question {
-    pub fn hash(template: &str) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(template.as_bytes())
-    }
-
-    pub fn in_error(error: &SqlError) -> Option<Self> {
-        let detail = error.details.as_ref().filter(|_| is_question(error))?.detail.as_ref()?;
-        let mut parts = detail.splitn(3, ' ');
-        let (wants, template) = (Wants(parts.next()?.parse().ok()?), parts.next()?.parse().ok()?);
-        Some(Self { wants, template, database: parts.next()?.into() })
-    }
-}
-
-pub(crate) fn is_question(error: &SqlError) -> bool {
-    error.state == SqlState::RETRY && error.message == MESSAGE
-}
-
-/// Says who asks, if the error is a question. RAISE can spell one too, but not for another database.
+/// Says who asks, if the error is a question.
 pub(crate) fn sign(mut error: SqlError, statement: &crate::Statement, database: &str) -> SqlError {
-    if is_question(&error) {
-        let detail = &mut error.details.get_or_insert_default().detail;
-        let wants = Wants(detail.as_ref().and_then(|it| it.parse().ok()).unwrap_or(0))
-            & statement.sender.may_be_asked;
-        *detail = Some(format!("{} {} {database}", wants.0, Question::hash(&statement.template)));
+    if let Some(question) = error.details.as_mut().and_then(|it| it.question.as_mut()) {
+        (question.template, question.database) = (hash(&statement.template), database.into());
+        crate::format13::spell_question(&mut error);
     }
     error
+}
+
+/// It passes for an error until it has left the stored code, where no handler catches it.
+pub(crate) fn question(wants: Wants) -> SqlError {
+    Question { wants, ..Question::default() }.into()
 }
 
 impl Context {
@@ -133,9 +102,7 @@ impl Context {
         if !self.sender.may_be_asked.contains(wants) {
             return Ok(());
         }
-        Err(SqlError::new(SqlState::RETRY, MESSAGE)
-            .with_detail(wants.0.to_string())
-            .with_hint("Run it again."))
+        Err(question(wants))
     }
 
     pub fn client(&self) -> Result<&Client> {

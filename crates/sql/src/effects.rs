@@ -28,6 +28,8 @@ crate::tagged! {
         pub may_have_deferred: bool,
         /// The error of a [step that has failed](crate::Flow::Failed).
         pub failure: Option<Box<SqlError>>,
+        /// For a query that [stays open](crate::View::stays_open), the tables that it reads. A replay need not find the same.
+        pub tables: Vec<catalog::Id>,
     }
 }
 
@@ -44,6 +46,7 @@ impl Effects {
             has_defined: false,
             may_have_deferred: false,
             failure: None,
+            tables: Vec::new(),
         };
         &NONE
     }
@@ -72,6 +75,7 @@ impl Effects {
             has_defined,
             may_have_deferred,
             failure,
+            tables,
         } = later;
         self.notices.extend(notices);
         match (&mut self.drew, drew) {
@@ -84,6 +88,7 @@ impl Effects {
         self.cursors.extend(cursors);
         self.errands.extend(errands);
         self.pause = self.pause.take().or(pause);
+        self.tables.extend(tables);
         self.has_defined |= has_defined;
         self.may_have_deferred |= may_have_deferred;
         self.failure = self.failure.take().or(failure);
@@ -99,6 +104,7 @@ impl Effects {
             .chain(self.cursors.iter().map(|it| it.rows.size_in_bytes()))
             .chain(self.settings.iter().flat_map(|it| &it.value).map(String::len))
             .chain(self.undone_settings.iter().map(String::len))
+            .chain([size_of_val(&self.tables[..])])
             .sum()
     }
 }

@@ -104,6 +104,8 @@ pub enum Stop {
     /// The statement with this index and template was sent as a read, and has called a function that writes. Nothing is kept. Its
     /// sender must [make it a write](Statement::promote) and send it again, since it would send a read twice.
     Needs(usize, Arc<str>),
+    /// The statement at this index needs more of its session. Nothing is kept.
+    Asks(usize, Box<values::Question>),
 }
 
 /// Runs statements on images. Holds the plans and SQLite connections that databases with the same
@@ -196,7 +198,10 @@ impl Engine {
         let described = self.with_worker(options, |worker| {
             worker.transact(&image, options, |open| open.set_missing(is_missing).describe(statement))
         })?;
-        Ok(described.map(|(description, _)| description))
+        match described.as_ref().err().and_then(crate::format13::question_that_stops) {
+            Some(question) => Err(Stop::Asks(0, question)),
+            None => Ok(described.map(|(description, _)| description)),
+        }
     }
 
     /// For an image that is not empty.

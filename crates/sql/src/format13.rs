@@ -1,6 +1,6 @@
-//! Answers as format 13 spells them, for as long as a node of that release may be a peer.
+//! Statements and answers as format 13 spells them, for as long as a node of that release may be a peer.
 //!
-//! That format has no room for some [`Effects`], so they pass for notices or for rows. Only this file and its namesake in `node`
+//! That format has no room for some [`Effects`], so they pass for notices or for rows, and a question for an error. Only this file and its namesake in `node`
 //! know that. A node reads either form at any time, since the active format does not rise everywhere at once: an `Option` has
 //! the bytes of an enum with two variants, and the new form is a third.
 //!
@@ -10,10 +10,11 @@ use std::{borrow::Cow, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use values::{Level, Notice, Phase, SqlError, SqlState};
+use values::{Level, Notice, Phase, Question, SqlError, SqlState, Wants};
 
 use crate::{
-    Answer, Column, Command, CurrentValues, Effects,
+    Answer, Column, Command, CurrentValues, Effects, View,
+    asking::{Attention, Client, Sender},
     locks::Wanted,
     sequence::readings::Positions,
     steering::{Awaited, Errand, LeftOpen, Setting},
@@ -57,6 +58,74 @@ pub fn take_effects(error: &mut SqlError) -> Effects {
     let mut effects = Effects::default();
     error.details.iter_mut().for_each(|details| take_asides(&mut details.notices, &mut effects));
     effects
+}
+
+/// `None` also while the last release may be listening. It expects the error, and the answers before it.
+pub(crate) fn question_that_stops(error: &SqlError) -> Option<Box<Question>> {
+    error.question().filter(|_| !is_active()).map(|question| question.clone().into())
+}
+
+pub(crate) fn spell_question(error: &mut SqlError) {
+    if let Some(details) = &mut error.details
+        && let Some(Question { wants, template, database }) = &details.question
+        && *wants != Wants::AUDIT
+    {
+        details.detail = Some(format!("{} {template} {database}", wants.bits()));
+    }
+}
+
+/// The question that an error of this format may stand for. RAISE can spell one too, and name any database.
+pub fn question_in(error: &SqlError) -> Option<Question> {
+    let is_for = |wants| error.message == crate::asking::question(wants).message;
+    match error.state {
+        SqlState::NOT_SUPPORTED if is_for(Wants::AUDIT) => {
+            Some(Question { wants: Wants::AUDIT, ..Question::default() })
+        }
+        SqlState::RETRY if is_for(Wants::SESSION) => {
+            let mut parts = error.details.as_ref()?.detail.as_ref()?.splitn(3, ' ');
+            let wants = Wants::from_bits(parts.next()?.parse().ok()?)? & Wants::OF_OWN_DATABASE;
+            Some(Question { wants, template: parts.next()?.parse().ok()?, database: parts.next()?.into() })
+        }
+        _ => None,
+    }
+}
+
+/// In the place of a [`Sender`]'s client.
+#[derive(Serialize, Deserialize)]
+enum Told<'a> {
+    Nothing,
+    Client(Cow<'a, Arc<Client>>),
+    /// From format 14, as are the rest. A blank view takes no bytes.
+    Blank,
+    ClientAndBlank(Cow<'a, Arc<Client>>),
+    View(Option<Arc<Client>>, Arc<View>),
+}
+
+impl Serialize for Sender {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let told = match (&self.client, self.sends_views, &self.view) {
+            (None, false, _) => Told::Nothing,
+            (Some(client), false, _) => Told::Client(Cow::Borrowed(client)),
+            (None, true, None) => Told::Blank,
+            (Some(client), true, None) => Told::ClientAndBlank(Cow::Borrowed(client)),
+            (client, true, Some(view)) => Told::View(client.clone(), view.clone()),
+        };
+        (told, self.attention, self.may_be_asked).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Sender {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (told, attention, may_be_asked) = <(Told, Attention, Wants)>::deserialize(deserializer)?;
+        let (client, sends_views, view) = match told {
+            Told::Nothing => (None, false, None),
+            Told::Client(client) => (Some(client.into_owned()), false, None),
+            Told::Blank => (None, true, None),
+            Told::ClientAndBlank(client) => (Some(client.into_owned()), true, None),
+            Told::View(client, view) => (client, true, Some(view)),
+        };
+        Ok(Self { client, attention, may_be_asked, sends_views, view })
+    }
 }
 
 /// With only the effects that have a field in format 13.

@@ -64,6 +64,7 @@ mod temporary;
 mod transaction;
 mod tree;
 mod variables;
+mod view;
 pub mod window;
 mod worker;
 
@@ -106,3 +107,4 @@ pub use system::{
     totals::DatabaseTotals,
     usage::{Totals, Usage},
 };
+pub use view::View;

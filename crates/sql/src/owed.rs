@@ -76,6 +76,7 @@ pub struct Owed {
     pub footprint: crate::locks::Footprint,
     /// How far `clock_timestamp()` has come, so that it does not matter which statements run together.
     pub(crate) clock: i64,
+    pub(crate) left_open: crate::view::Unheard,
 }
 
 impl Owed {
@@ -127,8 +128,9 @@ impl Owed {
                 clock: 0,
                 new_rows,
                 footprint,
+                left_open,
                 ..
-            } if new_rows.is_empty() && footprint.is_empty() => image,
+            } if left_open.is_empty() && new_rows.is_empty() && footprint.is_empty() => image,
             owed => image.with_note(Some(Arc::new(owed))),
         }
     }
@@ -166,9 +168,15 @@ impl Owed {
         if statement.is_by_commit() { self.set_since.clone() } else { Vec::new() }
     }
 
-    /// The statement that fires the triggers which are still deferred.
-    pub(crate) fn last_statement(&self) -> Option<Statement> {
-        let deferring = self.deferred_by.as_deref()?;
+    /// The statement that fires the triggers which are still deferred. `answers` are those of this run.
+    pub(crate) fn last_statement(&self, answers: &[Answer]) -> Option<Statement> {
+        let mut deferring = self.deferred_by.as_deref()?.clone();
+        // A statement that is its whole transaction is followed by no late settings.
+        if let ([only], Some(drew)) =
+            (answers, deferring.naming.session.as_mut().and_then(|it| it.drew.as_mut()))
+        {
+            drew.learn(only);
+        }
         // A session reads nothing beyond a COMMIT until that is answered.
         let is_heard = deferring.naming.reached == Reached::ByConnection && !crate::format13::is_active();
         Some(Statement {
@@ -177,10 +185,12 @@ impl Owed {
             seed: !deferring.seed,
             sender: Sender {
                 attention: if is_heard { Attention::Last } else { Attention::Ending },
-                may_be_asked: deferring.sender.may_be_asked & Wants::OF_STRANGERS,
+                may_be_asked: deferring.sender.may_be_asked
+                    & (Wants::OF_STRANGERS | if is_heard { Wants::SESSION } else { Wants::empty() }),
                 client: deferring.sender.client.clone(),
+                ..Sender::default()
             },
-            ..deferring.clone()
+            ..deferring
         })
     }
 }

@@ -52,7 +52,7 @@ pub struct Statement {
     pub arguments: Arguments,
     pub effect: Effect,
     pub if_writes: IfWrites,
-    /// The audit log has not heard that its stored code may define or truncate, so that fails as [`Statement::unaudited`].
+    /// The audit log has not heard that its stored code may define or truncate, so that must [ask](crate::asking::Wants::AUDIT).
     pub is_unaudited: bool,
     pub steering: Steering,
     pub sender: crate::asking::Sender,
@@ -441,14 +441,6 @@ impl Statement {
         }
     }
 
-    /// A session that hears this tells its audit log, and sends the transaction again if it can.
-    pub fn unaudited() -> values::SqlError {
-        values::SqlError::unsupported(
-            "a definition in a function whose call is sent with COMMIT",
-            "Wait for the call's answer, and then commit.",
-        )
-    }
-
     /// What the statements of the stored code that it calls go by.
     pub(crate) fn as_caller(&self) -> Self {
         let Self { if_writes, is_unaudited, read_only, privileges, follows_unchecked_write, .. } = *self;
@@ -553,6 +545,11 @@ impl Statement {
     /// `transaction` is a random name for its interactive transaction.
     pub fn draw_only_grants(&mut self, transaction: u64) {
         self.grants = Some(Box::new(Grants::none(transaction)));
+    }
+
+    /// For a step that is sent again after it was [stopped](crate::Stop::Asks).
+    pub fn keep_grants_of(&mut self, stopped: Self) {
+        self.grants = stopped.grants;
     }
 }
 

@@ -15,7 +15,11 @@ use crate::{
     run::{self, Runner},
     schema::{self, Schema},
     sequence::Counters,
-    sqlite::{Connection, context::Shelf, estimates, moving},
+    sqlite::{
+        Connection,
+        context::{Context, Shelf},
+        estimates, moving,
+    },
     stored,
     worker::{Cached, Caches},
 };
@@ -170,16 +174,17 @@ impl<'a> Transaction<'a> {
             if let Some(Stop::Needs(at, _)) = &mut context.stop {
                 *at = answers.len();
             }
+            // It comes before a shortage, whose values would be lost with this run.
+            stop_if_asking(&mut context, &answer, answers.len())?;
             if let Some((first, mut shortage)) = context.counters.end(answers.len(), ends_run, drawn) {
                 shortage.confined_to = statement.confined_to;
                 let prelude = context.locks.prelude(&answers[..first]);
                 context.stop = Some(Stop::Short(first, shortage, Box::new(prelude)));
                 fail!(CANCELED, "the run was stopped");
             }
-            // The session shows no answer from before a question, so its first try need leave no gaps in sequences.
-            let is_question = answer
-                .as_ref()
-                .is_err_and(|it| crate::asking::is_question(context.error.as_ref().unwrap_or(it)));
+            // In format 13 a question is an error. The session shows no answer from before one, so it need leave no gaps in sequences.
+            let is_question =
+                answer.as_ref().is_err_and(|it| context.error.as_ref().unwrap_or(it).question().is_some());
             if is_question
                 && !statements.iter().any(|it| it.is_step() || it.sets_sequence())
                 && answers.len() == index
@@ -198,21 +203,26 @@ impl<'a> Transaction<'a> {
                 }
             }
         }
-        let firing = self.connection.context().owed.last_statement().filter(|_| last);
-        if let Some(statement) = firing {
+        let deferring = self.connection.context().owed.deferred_by.clone().filter(|_| last);
+        let firing = last.then(|| self.connection.context().owed.last_statement(answers)).flatten();
+        if let (Some(deferring), Some(statement)) = (deferring, firing) {
             progress.inspect(|progress| progress.begin(statement.timeout));
-            let fired = self.statement(&statement).map_err(|error| self.explain(error, &statement));
+            // Whatever the triggers ask for, the session must give to the statement that deferred them.
+            let fired = self.statement(&statement).map_err(|error| self.explain(error, &deferring));
             let mut context = self.connection.context();
+            stop_if_asking(&mut context, &fired, answers.len())?;
             context.counters.end(answers.len(), true, drawn);
             context.owed.deferred_by = None;
             let (mut of_commit, fired) = with_locks(fired, &mut context.locks);
-            let Effects { notices, mut drew, mut settings, undone_settings, .. } =
+            let Effects { notices, mut drew, mut settings, mut undone_settings, .. } =
                 *of_commit.effects.take().or(self.of_failure.take()).unwrap_or_default();
             if fired.is_err() && statement.naming.sees_schemas {
                 drew = context.counters.drew.take();
             }
-            // Only these outlast the transaction.
-            settings.retain(|it| !it.is_local);
+            // Of a local setting, only its name outlasts the transaction.
+            let is_own = statement.naming.reached == Reached::ByConnection;
+            let ended = settings.extract_if(.., |it| it.is_local).map(|it| it.name);
+            undone_settings.extend(ended.filter(|name| is_own && stored::is_applications_own(name)));
             of_commit.effects =
                 Effects { notices, drew, settings, undone_settings, ..Effects::default() }.boxed();
             *unanswered = if_any(of_commit);
@@ -250,6 +260,9 @@ impl<'a> Transaction<'a> {
         }
         let context = &mut *self.connection.context();
         context.owed.clock = if last { 0 } else { *context.env.clock.get_mut() };
+        if last {
+            context.owed.left_open = Default::default();
+        }
         context.locks.new_rows.retain(|_| !last);
         context.locks.footprint.report(footprint, last);
         Ok(self.has_changed_locks || !self.schema.catalog.is_blank() || context.owed.notifications.is_some())
@@ -525,6 +538,15 @@ fn with_locks(outcome: Result<Answer>, locks: &mut crate::locks::Notes) -> (Answ
     (answer, outcome)
 }
 
+fn stop_if_asking(context: &mut Context, answer: &Result<Answer>, index: usize) -> Result<()> {
+    let error = answer.as_ref().err().map(|it| context.error.as_ref().unwrap_or(it));
+    if let Some(question) = error.and_then(crate::format13::question_that_stops) {
+        context.stop.get_or_insert(Stop::Asks(index, question));
+        fail!(CANCELED, "the run was stopped");
+    }
+    Ok(())
+}
+
 /// For [`Run::unanswered`](crate::Run::unanswered).
 fn if_any(unanswered: Answer) -> Option<Box<Answer>> {
     (!unanswered.locks.is_empty() || unanswered.effects.is_some()).then(|| unanswered.into())
@@ -559,6 +581,9 @@ fn check_zone(plan: &Plan, statement: &Statement, values: &[Value]) -> Result<()
 pub fn complete(answer: &mut Answer, plan: &Plan, statement: &Statement) -> Result<()> {
     if let Some(export) = statement.settings.as_ref().and_then(|settings| settings.export.as_ref()) {
         export.check(answer)?;
+    }
+    if statement.sender.view().is_some_and(|view| view.stays_open) {
+        answer.add_effects(Effects { tables: plan.tables_kept_open(), ..Effects::default() }.boxed());
     }
     if plan.copied.is_none() && statement.leaves_types_to_infer() {
         answer.parameters = parameter_types(plan, statement).collect();

@@ -3,6 +3,8 @@
 use account::Refusal;
 use serde::{Deserialize, Serialize};
 
+use crate::{Halt, Question};
+
 /// PostgreSQL's five-character error code.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SqlState(pub [u8; 5]);
@@ -156,19 +158,6 @@ pub struct SqlError {
     pub halt: Option<Halt>,
 }
 
-/// Why the cluster itself has stopped a transaction, where that decides what is done next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Halt {
-    /// It went by something that is out of date. Nothing was committed, and another run may succeed.
-    Conflict,
-    /// The request is older than its node's incarnation, so no later try of it can succeed.
-    Outlived,
-    /// It was not committed, but its `setval` may yet take effect.
-    SetvalInDoubt,
-    /// It writes more pages than a transaction may keep in memory.
-    WritesTooMuch,
-}
-
 /// The optional fields of an error message.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Details {
@@ -185,6 +174,9 @@ pub struct Details {
     pub context: Option<String>,
     /// What the statement raised before it failed.
     pub notices: Vec<Notice>,
+    /// The run has kept nothing, and another may succeed if its session answers this.
+    #[serde(skip)]
+    pub question: Option<Question>,
 }
 
 /// The message of the extended protocol that PostgreSQL answers with an error.
@@ -253,6 +245,10 @@ impl SqlError {
 
     pub fn with_halt(self, halt: Halt) -> Self {
         Self { halt: Some(halt), ..self }
+    }
+
+    pub fn question(&self) -> Option<&Question> {
+        self.details.as_ref()?.question.as_ref()
     }
 
     pub fn with_hint(self, hint: impl Into<String>) -> Self {

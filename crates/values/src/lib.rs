@@ -16,6 +16,7 @@ mod codec;
 mod env;
 mod error;
 mod functions;
+mod halt;
 mod hstore;
 mod json;
 mod network;
@@ -33,11 +34,12 @@ pub use cast::{Coercion, can_cast, cast, common_type};
 pub use cell::{Cell, Collation};
 pub use codec::utf8;
 pub use env::Env;
-pub use error::{Details, Halt, Level, Notice, Phase, Result, SqlError, SqlState, abridged};
+pub use error::{Details, Level, Notice, Phase, Result, SqlError, SqlState, abridged};
 pub use functions::{
     EXTENSIONS, Extension, function, integer::Arithmetic, is_set_function, is_strict, operator, overloads,
     partition_hash, quote_identifier, set_function,
 };
+pub use halt::{Halt, Question, Wants};
 pub use numeric::{Decimal, Numeric};
 pub use range::Range;
 pub use record::{Record, spell_row};

@@ -6,6 +6,7 @@
 mod common;
 mod cursors;
 mod defined;
+mod effects;
 mod generated;
 mod generator;
 mod keywords;

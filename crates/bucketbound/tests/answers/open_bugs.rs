@@ -3,18 +3,6 @@
 use crate::written::differs;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "SELECT opened(2)")]
-async fn known_bug_a_functions_cursor_replaces_its_namesake() {
-    differs(
-        "CREATE FUNCTION opened(n int) RETURNS refcursor LANGUAGE plpgsql AS $$ DECLARE c refcursor := 'c'; BEGIN OPEN c FOR SELECT n; RETURN c; END $$\n\
-         BEGIN\n\
-         SELECT opened(1)\n\
-         SELECT opened(2)",
-    )
-    .await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "GRANT USAGE")]
 async fn known_bug_a_grant_on_a_type_is_not_checked() {
     differs("GRANT USAGE ON TYPE missing TO PUBLIC").await;

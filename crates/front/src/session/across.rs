@@ -52,6 +52,7 @@ impl<B: Backend> Session<'_, B> {
                 limit: self.time_limit(),
             };
             call.statement.steering = Steering::Across(None);
+            self.give_view(&database, &mut call.statement, false);
             match self.evaluate_call(&call).await? {
                 Ok(first) => {
                     let last = self.run_across(&mut call, first).await?;

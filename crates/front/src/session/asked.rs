@@ -1,18 +1,21 @@
 //! Gives stored code what it [needs of the session](sql::asking).
+//!
+//! An open transaction's unanswered statements are [supplied](Session::supply) and sent again. One that arrived whole
+//! [runs again](super::rerun) from its start. Either way the session remembers the need, and meets it unasked from then on.
 
 use std::sync::Arc;
 
 use futures::FutureExt;
 use sql::{
     Reached, Statement,
-    asking::{Attention, Client, Numbers, Question, Wants},
-    scan::{Control, Query, Scanned},
+    asking::{Attention, Client, Numbers, Question, Wants, hash},
+    scan::{Control, Modes, Query, Scanned},
     steering::Errand,
 };
 use values::{Result, SqlError};
 
 use super::Session;
-use crate::Backend;
+use crate::{Backend, Routed, settings::Settings};
 
 /// Beyond this, a session forgets the template that asked first.
 const MOST_TEMPLATES: usize = 64;
@@ -32,12 +35,20 @@ pub struct Asked {
     pub errands: Vec<Errand>,
 }
 
+/// What a pending statement keeps of its session, which has run ahead of it.
+#[derive(Clone)]
+pub struct Standing {
+    settings: Arc<Settings>,
+    modes: Modes,
+    query: Option<(Arc<str>, usize)>,
+}
+
 impl Asked {
-    pub fn by(&self, query: &Query) -> Wants {
+    pub fn by(&self, template: &str) -> Wants {
         if self.templates.is_empty() {
             return Wants::empty();
         }
-        let hash = Question::hash(&query.template);
+        let hash = hash(template);
         self.templates.iter().filter(|it| it.0 == hash).map(|it| it.1).collect()
     }
 }
@@ -49,12 +60,12 @@ impl<B: Backend> Session<'_, B> {
     }
 
     pub(super) fn note_question(&mut self, error: &SqlError) {
-        let Some(Question { wants, template, database }) = Question::in_error(error) else { return };
+        let Some(&Question { wants, template, ref database }) = error.question() else { return };
         self.asked.for_client |= wants.contains(Wants::CLIENT);
         if wants.contains(Wants::LENDERS) {
-            self.access.doubt_lenders(&database);
+            self.access.doubt_lenders(database);
         }
-        if !Wants::OF_STRANGERS.contains(wants) {
+        if !(Wants::OF_STRANGERS | Wants::AUDIT).contains(wants) {
             self.asked.templates.truncate(MOST_TEMPLATES - 1);
             self.asked.templates.insert(0, (template, wants));
         }
@@ -62,23 +73,100 @@ impl<B: Backend> Session<'_, B> {
 
     pub(super) fn may_be_asked(&self, reached: Reached) -> Wants {
         let is_own = reached == Reached::ByConnection;
-        if is_own { Wants::all() } else { Wants::OF_STRANGERS }
+        if is_own { Wants::OF_OWN_DATABASE } else { Wants::OF_STRANGERS }
     }
 
     /// Says who sends a statement, if it is likely to ask. A plain request does without, since it can always run again.
     pub(super) fn introduce(&mut self, query: &Query, statement: &mut Statement) {
         if self.asked.for_client || query.names.asks_own_process || statement.may_come_to_write() {
-            self.number_transaction();
-            let most = MOST_CARRIED_BYTES[usize::from(self.asked.by(query).contains(Wants::SESSION))];
-            let whole =
-                self.asked.query.as_ref().filter(|(text, statements)| text.len() * statements <= most);
-            // The rest of a query may be about other merchants.
-            let text = match statement.naming.reached == Reached::ByConnection && self.sees_schemas() {
-                true => whole.map(|it| &it.0),
-                false => Some(&query.template).filter(|it| it.len() <= most),
-            };
-            statement.sender.client = Some(self.client(text.cloned()));
+            self.supply_client(statement);
         }
+    }
+
+    fn supply_client(&mut self, statement: &mut Statement) {
+        self.number_transaction();
+        let most =
+            MOST_CARRIED_BYTES[usize::from(self.asked.by(&statement.template).contains(Wants::SESSION))];
+        let whole = self.asked.query.as_ref().filter(|(text, statements)| text.len() * statements <= most);
+        // The rest of a query may be about other merchants.
+        let text = match statement.naming.reached == Reached::ByConnection && self.sees_schemas() {
+            true => whole.map(|it| &it.0),
+            false => Some(&statement.template).filter(|it| it.len() <= most),
+        };
+        statement.sender.client = Some(self.client(text.cloned()));
+    }
+
+    pub(super) fn standing(&self) -> Standing {
+        Standing {
+            settings: self.settings.current.clone(),
+            modes: self.block.modes,
+            query: self.asked.query.clone(),
+        }
+    }
+
+    /// Does `work` with the session as it stood at the pending statement of this index.
+    fn as_at(&mut self, index: usize, work: impl FnOnce(&mut Self)) {
+        let exchange = |session: &mut Self, other: &mut Standing| {
+            std::mem::swap(&mut session.settings.current, &mut other.settings);
+            std::mem::swap(&mut session.block.modes, &mut other.modes);
+            std::mem::swap(&mut session.asked.query, &mut other.query);
+        };
+        let mut other = self.pending.standing_at(index).clone();
+        exchange(self, &mut other);
+        work(self);
+        exchange(self, &mut other);
+    }
+
+    /// Answers the question that has stopped the pending statements from `first` on. Returns whether they are to be sent again.
+    pub(super) async fn supply(
+        &mut self,
+        error: &SqlError,
+        statements: &mut [Routed],
+        first: usize,
+    ) -> Result<bool> {
+        let Some(Question { wants, template, database }) = error.question() else { return Ok(false) };
+        // A `setval` may have been made before the question came.
+        if super::pending::sets_sequence(&statements[first..]) {
+            return Ok(false);
+        }
+        self.note_question(error);
+        let (count, mut is_supplied) = (statements.len(), false);
+        for (index, routed) in statements.iter_mut().enumerate().skip(first) {
+            let statement = &mut routed.statement;
+            if routed.database != *database || !statement.sender.may_be_asked.contains(*wants) {
+                continue;
+            }
+            let is_asker = hash(&statement.template) == *template;
+            match *wants {
+                Wants::CLIENT if statement.sender.client.is_none() => {
+                    self.as_at(index, |session| session.supply_client(statement));
+                }
+                Wants::LENDERS => {
+                    if !self.access.supply_lenders(database, statement, true) {
+                        self.look_up_lenders(routed).await?;
+                    }
+                }
+                Wants::SESSION if is_asker => {
+                    statement.sender.may_be_asked -= Wants::SESSION;
+                    self.as_at(index, |session| {
+                        session.supply_session(statement);
+                        session.supply_client(statement);
+                    });
+                    self.note_draws_told(database);
+                }
+                // What the session has read since would have gone otherwise with temporary tables.
+                Wants::TEMPORARY if is_asker && index + 1 == count && self.pending.is_last_read => {
+                    statement.sender.may_be_asked -= Wants::TEMPORARY;
+                    if self.sees_schemas() && !statement.read_only {
+                        self.hold_temporary().await?;
+                        self.show_temporary(database, statement);
+                    }
+                }
+                _ => continue,
+            }
+            is_supplied = true;
+        }
+        Ok(is_supplied)
     }
 
     pub(super) fn client(&self, query: Option<Arc<str>>) -> Arc<Client> {
@@ -101,7 +189,7 @@ impl<B: Backend> Session<'_, B> {
 
     /// Gives a statement what its template has asked for before. Returns whether its answer must be awaited.
     pub(super) async fn supply_asked(&mut self, query: &Query, statement: &mut Statement) -> Result<bool> {
-        let mut wants = self.asked.by(query);
+        let mut wants = self.asked.by(&query.template);
         // Migrations are full of these, and it costs them nothing.
         if query.is_block() && self.block.interactive.is_some() {
             wants |= Wants::ATTENTION | Wants::SESSION;

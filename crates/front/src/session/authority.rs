@@ -97,7 +97,7 @@ impl<B: Backend> Session<'_, B> {
         }
     }
 
-    async fn look_up_lenders(&mut self, routed: &mut Routed) -> Result<()> {
+    pub(super) async fn look_up_lenders(&mut self, routed: &mut Routed) -> Result<()> {
         let limit = self.timeout(Limit::StatementTimeout, &routed.database);
         let look_up = pin!(self.access.look_up_lenders(&mut self.backend, routed, &self.cancel));
         self.watch.limit(limit, &self.cancel, look_up).await

@@ -26,6 +26,7 @@ pub struct Cursor {
     pub id: PortalId,
     pub declaration: Declaration,
     pub opener: Opener,
+    pub reading: Option<super::view::Reading>,
     /// The transaction that declared it has committed.
     pub is_committed: bool,
     /// In the text format.
@@ -86,6 +87,7 @@ impl Cursor {
             id,
             declaration,
             opener: Opener::Client,
+            reading: None,
             is_committed: false,
             rest,
             passed: 0,

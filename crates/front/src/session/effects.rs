@@ -41,7 +41,10 @@ impl<B: Backend> Session<'_, B> {
             // These say how the run ended, and change nothing.
             pause: _,
             failure: _,
+            // The cursor or portal that is yet to get the rows keeps them.
+            tables: _,
         } = *effects;
+        self.block.cursors_heard += u32::from(!cursors.is_empty());
         if let Some(place) = place {
             self.adopt_cursors(database, place, cursors, answer);
         }

@@ -169,7 +169,7 @@ impl<B: Backend> Session<'_, B> {
         }
         self.hear_unanswered(effects);
         self.replies.put(&script.replies.bytes[copied..]);
-        self.block.may_have_deferred = false;
+        (self.block.may_have_deferred, self.block.cursors_heard) = (false, 0);
         self.count_transaction(true);
         if script.ends_unnamed {
             self.statements.remove("");

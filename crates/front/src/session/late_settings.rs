@@ -47,6 +47,15 @@ impl<B: Backend> Session<'_, B> {
         }
     }
 
+    /// For a statement that has been told what was drawn only now.
+    pub(super) fn note_draws_told(&mut self, database: &str) {
+        self.block
+            .written
+            .iter_mut()
+            .filter(|it| *it.database == *database)
+            .for_each(|it| it.knew_draws = true);
+    }
+
     fn stands_as_then(&self, then: &Written) -> bool {
         Arc::ptr_eq(&then.settings, &self.settings.current)
             && then.had_temporary_tables == self.locks.temporary.is_some()

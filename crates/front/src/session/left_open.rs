@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use sql::{Answer, scan::Declaration, steering::LeftOpen};
 
-use super::{Session, cursor::Cursor, effects::Place};
+use super::{Session, cursor::Cursor, effects::Place, view::Reading};
 use crate::Backend;
 
 #[derive(Clone, PartialEq, Eq)]
@@ -38,7 +38,10 @@ impl<B: Backend> Session<'_, B> {
         let mut ids = portal.reserved();
         for LeftOpen { name, mut rows, mut position } in cursors {
             let is_namesake = |cursor: &Cursor| cursor.declaration.name == name;
-            self.portals.cursors.retain(|it| !(is_namesake(it) && it.opener == opener));
+            // That release does not tell stored code which names are taken, and lets it take its own again.
+            if sql::format13::is_active() {
+                self.portals.cursors.retain(|it| !(is_namesake(it) && it.opener == opener));
+            }
             let namesakes = Vec::from_iter(self.portals.cursors.iter().filter(|it| is_namesake(it)));
             let is_shown =
                 || answer.rows().flat_map(|row| row.fields()).any(|it| it == Some(name.as_bytes()));
@@ -57,8 +60,10 @@ impl<B: Backend> Session<'_, B> {
                 self.show_origins(database, &mut rows);
                 let declaration =
                     Declaration { name, scrolls: None, outlasts_transaction: false, locks_rows: false };
+                let reading = Reading::of(database, &rows);
+                rows.effects = None;
                 let mut cursor = Cursor::new(id, declaration, rows);
-                (cursor.opener, cursor.position) = (opener.clone(), position);
+                (cursor.opener, cursor.position, cursor.reading) = (opener.clone(), position, reading);
                 query.inspect(|&query| self.note_left_open(query, &cursor));
                 self.portals.cursors.push(cursor);
             }

@@ -20,6 +20,7 @@ type Act<T> = fn(&Engine, &Image, &Statement, &RunOptions) -> Result<T, Stop>;
 pub fn stopped(stop: Stop) -> SqlError {
     match stop {
         Stop::OverLimit(error) => *error,
+        Stop::Asks(_, question) => (*question).into(),
         _ => SqlError::new(SqlState::INTERNAL, format!("a statement without a database stopped: {stop:?}")),
     }
 }

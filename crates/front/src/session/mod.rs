@@ -59,6 +59,7 @@ mod snapshot;
 mod staging;
 mod totals;
 mod transaction;
+mod view;
 mod watermark;
 
 use std::{sync::Arc, time::Duration};
@@ -646,6 +647,7 @@ impl<'a, B: Backend> Session<'a, B> {
         }
         (statement.result_formats, statement.is_unaudited) = (formats, true);
         statement.sender.may_be_asked = self.may_be_asked(statement.naming.reached);
+        statement.sender.sends_views = !sql::format13::is_active();
         statement
     }
 
@@ -687,6 +689,9 @@ impl<'a, B: Backend> Session<'a, B> {
         } else if query.is_explain_analyze() {
             Box::pin(self.run_pending_in_passing()).await?;
             self.block.analyzing_since = Some(self.front.host.now());
+        }
+        if query.may_change_schema && self.awaits_reading() {
+            Box::pin(self.run_pending_in_passing()).await?;
         }
         let mut is_awaited = false;
         match database {

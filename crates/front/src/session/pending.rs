@@ -10,6 +10,7 @@ use values::{Result, SqlError, SqlState, fail};
 
 use super::{
     Session,
+    asked::Standing,
     effects::Place,
     outflow::CopyOut,
     portal::{PortalId, State},
@@ -17,6 +18,7 @@ use super::{
     rewind::{Mark, concerns_them_all},
     savepoint::Savepoint,
     transaction::Status,
+    view::Reading,
 };
 use crate::{Backend, Outcome, Routed, limits::Limit, roles};
 
@@ -74,6 +76,11 @@ pub struct Fetch {
 }
 
 impl Reply {
+    /// The one that is being executed for it. A cursor has none of its own yet.
+    pub fn portal(&self) -> Option<PortalId> {
+        if let Self::Rows { fetch: Some(fetch), .. } = self { Some(fetch.portal) } else { None }
+    }
+
     pub fn rows(describe: Describe, formats: Formats) -> Self {
         Self::Rows { describe, formats, fetch: None }
     }
@@ -87,6 +94,7 @@ pub struct Gap {
     /// Its statement's seed.
     query: u64,
     mark: Mark,
+    standing: Standing,
     writes: bool,
     database: Arc<str>,
     /// Its place among the portals, for the cursors that its stored code [leaves open](super::left_open).
@@ -199,6 +207,10 @@ impl Pending {
         self.gaps.get(index)?.mark.savepoint.as_ref()
     }
 
+    pub fn standing_at(&self, index: usize) -> &Standing {
+        &self.gaps[index].standing
+    }
+
     pub fn is_under_savepoint(&self) -> bool {
         self.gaps.iter().any(|gap| gap.mark.savepoint.is_some())
     }
@@ -308,6 +320,7 @@ impl<B: Backend> Session<'_, B> {
         if routed.statement.flow == Flow::Run {
             routed.statement.savepoint = self.block.savepoints;
         }
+        self.show_cursors(&mut routed, &reply);
         let pending = &mut self.pending;
         pending.bytes += routed.statement.size_in_bytes();
         if pending.gaps.len() == MAX_STATEMENTS || pending.bytes > MAX_BYTES {
@@ -333,7 +346,7 @@ impl<B: Backend> Session<'_, B> {
             self.block.has_written_unchecked |= routed.statement.ignores_foreign_keys();
         }
         let (place, expects_cursors) = (self.portals.next_id(), routed.database == self.own);
-        let (mark, pending) = (self.mark(), &mut self.pending);
+        let (mark, standing, pending) = (self.mark(), self.standing(), &mut self.pending);
         if let Some(savepoint) = &mark.savepoint {
             pending.spares_portals = pending.spares_portals.max(savepoint.newest_portal);
         }
@@ -341,7 +354,7 @@ impl<B: Backend> Session<'_, B> {
         pending.is_last_read = true;
         pending.batch.statements.push(routed);
         let at = self.replies.bytes.len();
-        pending.gaps.push(Gap { at, reply, query, mark, writes, database, place, expects_cursors });
+        pending.gaps.push(Gap { at, reply, query, mark, standing, writes, database, place, expects_cursors });
         Ok(timeout)
     }
 
@@ -388,10 +401,12 @@ impl<B: Backend> Session<'_, B> {
                 self.portals.cursors.iter_mut().for_each(|cursor| cursor.note_write(&answer));
             }
             let place = gap.expects_cursors.then_some(Place { portal: gap.place, query: Some(gap.query) });
+            let reading = Reading::of(&gap.database, &answer).map(|it| (it, gap.reply.portal()));
             let notices = self.take_effects(&gap.database, place, &mut answer);
             self.used.of(&gap.database).count_rows(&answer);
             self.show_origins(&gap.database, &mut answer);
             self.answer_for_now(Some(gap.query), gap.reply, answer, &notices);
+            reading.into_iter().for_each(|(reading, portal)| self.portals.note_reading(portal, reading));
         }
         self.replies.extend_from(&ran_ahead, copied..ran_ahead.bytes.len());
         self.stop_noting_changes();

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use sql::{Answer, Arguments, Formats, scan::Declaration};
 use values::{Result, SqlError, SqlState, fail};
 
-use super::{Session, cursor::Cursor, left_open::Opener, prepared::Prepared};
+use super::{Session, cursor::Cursor, left_open::Opener, prepared::Prepared, view::Reading};
 use crate::{Backend, UNCOUNTED_BYTES};
 
 const MAX_PORTALS: usize = 256;
@@ -31,7 +31,7 @@ impl PortalId {
 #[derive(Clone)]
 pub struct Portal {
     pub id: PortalId,
-    name: Box<str>,
+    pub name: Box<str>,
     pub prepared: Arc<Prepared>,
     /// Chosen at Bind, by the search path as it was then.
     pub database: Option<Arc<str>>,
@@ -39,9 +39,14 @@ pub struct Portal {
     /// Its first Execute owes the client a description.
     pub owes_description: bool,
     pub state: State,
+    pub reading: Option<Reading>,
 }
 
 impl Portal {
+    pub fn is_running(&self) -> bool {
+        matches!(self.state, State::Run)
+    }
+
     /// Nearly every portal is unnamed, and `memcmp` is slow on an empty string's dangling pointer.
     fn is_named(&self, name: &str) -> bool {
         if name.is_empty() { self.name.is_empty() } else { *self.name == *name }
@@ -85,7 +90,16 @@ impl Portals {
     ) -> Result<()> {
         self.check_room_for(name)?;
         let (id, name, state) = (self.next_id(), name.into(), State::Bound(binding));
-        self.open.push(Portal { id, name, prepared, database, formats, owes_description: false, state });
+        self.open.push(Portal {
+            id,
+            name,
+            prepared,
+            database,
+            formats,
+            owes_description: false,
+            state,
+            reading: None,
+        });
         Ok(())
     }
 
@@ -142,6 +156,19 @@ impl Portals {
 
     pub fn is_empty(&self) -> bool {
         self.open.is_empty() && self.cursors.is_empty()
+    }
+
+    pub fn named(&self) -> impl Iterator<Item = &Portal> {
+        self.open.iter().filter(|portal| !portal.name.is_empty())
+    }
+
+    /// With `None`, for the cursor that has just been declared.
+    pub fn note_reading(&mut self, portal: Option<PortalId>, reading: Reading) {
+        let kept = match portal {
+            Some(id) => self.with_id(id).map(|it| &mut it.reading),
+            None => self.cursors.last_mut().map(|it| &mut it.reading),
+        };
+        kept.into_iter().for_each(|kept| *kept = Some(reading.clone()));
     }
 
     pub fn is_any_bound(&self) -> bool {

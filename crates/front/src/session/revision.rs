@@ -85,8 +85,7 @@ impl<B: Backend> Session<'_, B> {
         answer: Answer,
         notices: &[Notice],
     ) {
-        let portal =
-            if let Reply::Rows { fetch: Some(fetch), .. } = &reply { Some(fetch.portal) } else { None };
+        let portal = reply.portal();
         let has_just_run = query.is_some();
         let query = self.revisions().and_then(|revisions| {
             query.or_else(|| revisions.sources.get(&portal?).copied()).filter(|&it| revisions.unheard.has(it))

@@ -15,7 +15,7 @@ use std::{
 use futures::FutureExt;
 use sql::{
     Answer, Command, Flow, Hearing,
-    asking::{Attention, Question},
+    asking::{Attention, Question, Wants},
     scan::{Control, Modes, Scanned},
 };
 use values::{Result, SqlError, SqlState, fail};
@@ -27,6 +27,7 @@ use super::{
     pending::{Allowance, Batch, Pending, looks_back, sets_sequence},
     portal::State,
     prepared::Prepared,
+    rerun::MOST_RERUNS,
     rewind::{may_have_committed, setval_in_doubt},
     savepoint::Savepoint,
     watermark::Watermark,
@@ -71,6 +72,8 @@ pub struct Block<T> {
     pub written: Vec<Written>,
     /// One of those has said that it has deferrable triggers.
     pub may_have_deferred: bool,
+    /// See [`sql::View::heard`].
+    pub cursors_heard: u32,
     /// Its reads have ended at a [watermark](super::watermark).
     pub has_closed_window: bool,
     pub watermark: Option<Box<Watermark>>,
@@ -126,6 +129,7 @@ impl<T> Default for Block<T> {
             has_written: false,
             written: Vec::new(),
             may_have_deferred: false,
+            cursors_heard: 0,
             has_closed_window: false,
             watermark: None,
             has_written_unchecked: false,
@@ -253,12 +257,18 @@ impl<B: Backend> Session<'_, B> {
             return Ok(());
         }
         let batch = self.take_batch();
-        let outcome = self.run_batch(batch, early_counts).await;
+        let outcome = self.run_batch(batch, Vec::new(), early_counts).await;
         self.take_outcome(outcome)?.map_or(Ok(()), Err)
     }
 
-    /// Runs the pending statements, or the first few of them, in the interactive transaction.
-    async fn run_batch(&mut self, Batch { mut statements, time }: Batch, early_counts: bool) -> Outcome {
+    /// Runs the pending statements, or the first few of them, in the interactive transaction. `answers` are of those
+    /// that have run already.
+    async fn run_batch(
+        &mut self,
+        Batch { mut statements, time }: Batch,
+        mut answers: Vec<Answer>,
+        early_counts: bool,
+    ) -> Outcome {
         self.choose_locking(&mut statements);
         // Their answers come before the commit, and say what has to be audited.
         statements.iter_mut().for_each(|routed| routed.statement.is_unaudited = false);
@@ -273,11 +283,32 @@ impl<B: Backend> Session<'_, B> {
         }
         self.note_steps(&statements);
         self.allow_revisions(&statements);
-        let transaction = self.block.interactive.as_mut().expect("it has just been begun");
-        // Erasing its type keeps the session's future within the compiler's limit on nesting.
-        let run = run_between_savepoints(transaction, statements, &self.pending, early_counts, &self.cancel)
+        let mut tries = 0..MOST_RERUNS;
+        loop {
+            let transaction = self.block.interactive.as_mut().expect("it has just been begun");
+            // Erasing its type keeps the session's future within the compiler's limit on nesting.
+            let run = run_between_savepoints(
+                transaction,
+                &statements,
+                answers,
+                &self.pending,
+                early_counts,
+                &self.cancel,
+            )
             .boxed();
-        uncommitted(self.watch.limit(time.limit(), &self.cancel, pin!(run)).await, sets_sequence)
+            let outcome =
+                uncommitted(self.watch.limit(time.limit(), &self.cancel, pin!(run)).await, sets_sequence);
+            let Some(asked) =
+                outcome.error.as_ref().filter(|it| it.question().is_some() && tries.next().is_some())
+            else {
+                return outcome;
+            };
+            match self.supply(asked, &mut statements, outcome.answers.len()).boxed().await {
+                Ok(true) => answers = outcome.answers,
+                Ok(false) => return outcome,
+                Err(error) => return Outcome { error: Some(not_committed(error)), ..outcome },
+            }
+        }
     }
 
     /// Gets true answers for the pending statements, which an error is about to undo.
@@ -352,19 +383,7 @@ impl<B: Backend> Session<'_, B> {
             }
             _ => {}
         }
-        if self.block.interactive.is_none() {
-            self.withhold_before_question(&mut outcome);
-        }
         self.take_outcome(outcome)
-    }
-
-    /// What those statements drew from sequences will be drawn again. Only a run that has kept nothing may be taken back like this.
-    fn withhold_before_question(&self, outcome: &mut Outcome) {
-        if outcome.error.as_ref().and_then(Question::in_error).is_some()
-            && outcome.answers.len() < self.pending.len()
-        {
-            (outcome.answers, outcome.effects) = Default::default();
-        }
     }
 
     /// Sends a transaction again for as long as it fails at a definition in stored code that the audit log has yet to hear of.
@@ -374,11 +393,11 @@ impl<B: Backend> Session<'_, B> {
         ending: Ending,
         mut outcome: Outcome,
     ) -> Outcome {
-        while outcome.error.as_ref().is_some_and(|error| error.message == sql::Statement::unaudited().message)
-            && let Some(failed) = batch.statements.get(outcome.answers.len())
-            && failed.statement.is_unaudited
+        while let Some(Question { wants: Wants::AUDIT, database, .. }) =
+            outcome.error.as_ref().and_then(SqlError::question)
+            && batch.statements.iter().any(|it| it.database == *database && it.statement.is_unaudited)
         {
-            let database = failed.database.clone();
+            let database = database.clone();
             if ending == Ending::Commit
                 && self.note_stored_definition(&database)
                 && let Err(error) = self.announce_changes(self.block.changes.len() - 1).await
@@ -409,7 +428,7 @@ impl<B: Backend> Session<'_, B> {
         }
         self.renew_cancel();
         self.expect_no_end();
-        let Outcome { answers, error, effects } = self.run_batch(batch, false).await;
+        let Outcome { answers, error, effects } = self.run_batch(batch, Vec::new(), false).await;
         // The transaction arrived whole, so it must not hear of a conflict that only this second run met.
         let is_own = |error: &SqlError| ![SqlState::CANCELED, SqlState::RETRY].contains(&error.state);
         match error.filter(is_own) {
@@ -428,14 +447,20 @@ impl<B: Backend> Session<'_, B> {
             && self.pending.savepoint_of(outcome.answers.len()).is_some()
     }
 
-    async fn end_interactive(&mut self, ending: Ending, check: Option<Routed>) -> Result<Option<SqlError>> {
-        let announced = self.block.changes.len();
+    async fn end_interactive(
+        &mut self,
+        ending: Ending,
+        mut check: Option<Routed>,
+    ) -> Result<Option<SqlError>> {
+        let mut announced = self.block.changes.len();
         // If one under a savepoint fails, the client may yet roll back to it and go on. And one that went with the commit
         // would run at another moment than the rest of a held cursor's rows.
         if ending == Ending::Rollback
             || self.pending.is_under_savepoint()
             || self.has_block_of_code()
             || self.holds_unsettled_cursor()
+            // At another moment, a table that this transaction has made may have another id.
+            || self.pending.changes_schema && self.has_tables_in_use()
             || self.block.interactive.as_ref().is_some_and(|it| it.has_consulted_tables())
         {
             self.run_pending_in_passing().await?;
@@ -444,6 +469,29 @@ impl<B: Backend> Session<'_, B> {
             self.block.interactive = None;
             return Ok(None);
         }
+        loop {
+            let heard = self.block.changes.len();
+            if let Some(ended) = self.try_committing(announced, check.clone()).await? {
+                return Ok(ended);
+            }
+            announced = heard;
+            // Its last statements may have made the session's first temporary table.
+            if check.is_none() && self.block.has_written && !self.locks.is_empty() {
+                match self.check_of_locks().boxed().await {
+                    Ok(routed) => check = Some(routed),
+                    Err(error) => return Ok(Some(error)),
+                }
+            }
+        }
+    }
+
+    /// `announced` says how many of its changes the audit log has heard of. `None` if the pending statements needed more of
+    /// the session, and have been run as steps instead.
+    async fn try_committing(
+        &mut self,
+        announced: usize,
+        check: Option<Routed>,
+    ) -> Result<Option<Option<SqlError>>> {
         let mut readied =
             if self.block.has_written { self.finish_held_queries().boxed().await } else { Ok(()) };
         if readied.is_ok() && self.block.changes.len() > announced {
@@ -451,23 +499,36 @@ impl<B: Backend> Session<'_, B> {
         }
         if let Err(error) = readied {
             self.block.interactive = None;
-            return Ok(Some(error));
+            return Ok(Some(Some(error)));
         }
         let Batch { mut statements, time } = self.take_batch();
         self.note_steps(&statements);
         if sets_sequence(&statements) {
             self.spend_checkpoint();
         }
+        let again = (!sets_sequence(&statements)).then(|| statements.clone());
         self.add_late_settings(&mut statements);
         statements.extend(check);
         self.detach_cursors();
-        let transaction = self.block.interactive.take().expect("something has run");
+        let mut transaction = self.block.interactive.take().expect("something has run");
         let watermark =
             self.block.watermark.take().filter(|_| statements.is_empty() && !self.block.may_have_deferred);
-        let mut outcome = match (self.check_not_launched(), watermark) {
+        let outcome = match (self.check_not_launched(), watermark) {
             (Ok(()), None) => {
-                let commit = pin!(transaction.commit(statements, &self.cancel));
-                self.watch.limit(time.limit(), &self.cancel, commit).await
+                let outcome = {
+                    let commit = pin!(transaction.commit(statements, &self.cancel));
+                    self.watch.limit(time.limit(), &self.cancel, commit).await
+                };
+                // Only a question proves that the unanswered statements have kept nothing.
+                if let Some(statements) = again.filter(|all| outcome.answers.len() < all.len())
+                    && outcome.error.as_ref().is_some_and(|error| error.question().is_some())
+                {
+                    self.block.interactive = Some(transaction);
+                    let outcome =
+                        self.run_batch(Batch { statements, time }, outcome.answers, false).boxed().await;
+                    return self.take_outcome(outcome)?.map_or(Ok(None), Err);
+                }
+                outcome
             }
             (Ok(()), Some(watermark)) => {
                 let commit = watermark.commit(transaction, &mut self.backend, &self.front.host, &self.cancel);
@@ -475,11 +536,10 @@ impl<B: Backend> Session<'_, B> {
             }
             (Err(error), _) => Outcome::failed(error),
         };
-        self.withhold_before_question(&mut outcome);
         if outcome.answers.is_empty() && outcome.error.as_ref().is_some_and(may_have_committed) {
             self.take_back_drafts();
         }
-        self.take_outcome(outcome)
+        self.take_outcome(outcome).map(Some)
     }
 
     /// Gives the errors of [`Session::fill_gaps`], as do its callers.
@@ -694,17 +754,19 @@ pub fn not_committed(error: SqlError) -> SqlError {
 /// One call for each stretch of statements in which no new savepoint begins, and none but the first looks back.
 async fn run_between_savepoints(
     transaction: &mut impl Transaction,
-    statements: Vec<Routed>,
+    statements: &[Routed],
+    answers: Vec<Answer>,
     pending: &Pending,
     early_counts: bool,
     cancel: &Cancel,
 ) -> Outcome {
-    let (count, mut statements, mut all) = (statements.len(), statements.into_iter(), Outcome::default());
-    let mut hearing = Hearing::default();
+    let (mut next, mut hearing) = (answers.len(), Hearing::default());
+    let mut all = Outcome { answers, ..Outcome::default() };
     while all.error.is_none()
-        && let Some(first) = statements.next()
+        && let Some(first) = statements.get(next).cloned()
     {
-        let savepoint = pending.savepoint_of(count - statements.len() - 1);
+        let savepoint = pending.savepoint_of(next);
+        next += 1;
         if first.statement.flow == Flow::RollBack {
             savepoint.inspect(|savepoint| savepoint.undo(first.statement.savepoint, transaction));
             all.answers.push(Answer::counted(Command::Select, 0));
@@ -715,10 +777,11 @@ async fn run_between_savepoints(
             !looks_back(&routed.statement)
                 && pending.savepoint_of(*at).is_none_or(|savepoint| savepoint.is_marked())
         };
-        let more = statements.as_slice().iter().zip(count - statements.len()..).take_while(goes_on).count();
+        let more = statements[next..].iter().zip(next..).take_while(goes_on).map(|it| it.0.clone());
         let first = Routed { statement: hearing.told(first.statement, &all.answers), ..first };
-        let stretch = [first].into_iter().chain(statements.by_ref().take(more)).collect();
-        let outcome = transaction.run(stretch, early_counts && statements.len() == 0, cancel).await;
+        let stretch = Vec::from_iter([first].into_iter().chain(more));
+        next += stretch.len() - 1;
+        let outcome = transaction.run(stretch, early_counts && next == statements.len(), cancel).await;
         all.answers.extend(outcome.answers);
         (all.error, all.effects) = (outcome.error, outcome.effects);
     }

@@ -56,13 +56,14 @@ impl Watermark {
     /// Commits its transaction, and goes on until the outcome is known.
     pub async fn commit<B: Backend>(
         self: Box<Self>,
-        transaction: B::Transaction,
+        mut transaction: B::Transaction,
         backend: &mut B,
         host: &host::Host,
         cancel: &Cancel,
     ) -> Outcome {
         let (Self { write, guard }, gives_up_at, mut doubt) = (*self, host.now() + PATIENCE, None);
         let mut failure = transaction.commit(Vec::from_iter(guard.clone()), cancel).await.error;
+        drop(transaction);
         while let Some(error) = &failure {
             let is_there =
                 [SqlState::UNIQUE_VIOLATION, SqlState::CARDINALITY_VIOLATION].contains(&error.state);

@@ -88,7 +88,10 @@ fn options(database: &str) -> RunOptions<'_> {
 }
 
 fn stopped(stop: sql::Stop) -> SqlError {
-    SqlError::new(SqlState::INTERNAL, format!("{stop:?}"))
+    match stop {
+        sql::Stop::Asks(_, question) => (*question).into(),
+        stop => SqlError::new(SqlState::INTERNAL, format!("{stop:?}")),
+    }
 }
 
 impl Databases {
@@ -360,7 +363,7 @@ impl Transaction for Overlay {
         self.changed = self.savepoints[savepoint as usize].clone();
     }
 
-    async fn commit(mut self, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
+    async fn commit(&mut self, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
         self.apply("commit", statements, cancel).await
     }
 }

@@ -267,3 +267,26 @@ async fn compare_generated(control: f64, rounds: u64) {
         server.databases.take_calls();
     }
 }
+
+#[tokio::test]
+async fn a_named_portal_keeps_its_table_as_in_postgres() {
+    let (_server, _postgres, mut wires) = both().await;
+    let open = "Q BEGIN | P - SELECT a FROM t | B p - | E p 1";
+    for requests in [
+        "Q INSERT INTO t VALUES (1), (2)".into(),
+        format!("{open} | S | Q TRUNCATE t | Q ROLLBACK"),
+        format!("{open} | P - DROP TABLE t | B - - | E - | S | Q ROLLBACK"),
+        format!("{open} | E p | S | Q ALTER TABLE t ADD b int | Q ROLLBACK"),
+        format!("{open} | S | Q TRUNCATE m2.t | Q ROLLBACK"),
+        format!("{open} | CP p | P - TRUNCATE t | B - - | E - | S | Q ROLLBACK"),
+        format!("{open} | S | Q COMMIT | Q TRUNCATE t"),
+    ] {
+        let mut replies = Vec::new();
+        for wire in &mut wires {
+            wire.send(&requests).await;
+            let ends = requests.split(" | ").filter(|it| *it == "S" || it.starts_with("Q ")).count();
+            replies.push(wire.receive_until_ready(ends).await);
+        }
+        assert_eq!(replies[0], replies[1], "{requests}");
+    }
+}

@@ -129,6 +129,7 @@ impl Views {
 fn stopped(stop: Stop) -> Refusal {
     match stop {
         Stop::OverLimit(error) => Refusal::Failed(error),
+        Stop::Asks(_, question) => Refusal::Asks(question),
         _ => Refusal::failed(SqlState::LIMIT_EXCEEDED, "this query of pg_cluster takes too long"),
     }
 }

@@ -106,6 +106,8 @@ pub struct Interactive {
     reservations: Reservations,
     /// The rights on sequences that it has only by its own definitions.
     own_rights: sql::SequenceUses,
+    /// By their seeds, the statements that have stopped to ask their session. They come again, and keep the values reserved for them.
+    stopped: host::Map<u64, Statement>,
 }
 
 impl Interactive {
@@ -130,6 +132,7 @@ impl Interactive {
             spent: Duration::ZERO,
             reservations,
             own_rights: Default::default(),
+            stopped: Default::default(),
         }
     }
 
@@ -213,7 +216,10 @@ impl Interactive {
         let index = self.touch(&shard);
         self.make_room(index, &statements)?;
         for statement in &mut statements {
-            statement.draw_only_grants(self.token.0);
+            match self.stopped.remove(&statement.seed) {
+                Some(stopped) => statement.keep_grants_of(stopped),
+                None => statement.draw_only_grants(self.token.0),
+            }
         }
         self.touched[index].creates |= statements.iter().any(Statement::creates_database);
         let mut patience = self.client.patience();
@@ -233,7 +239,7 @@ impl Interactive {
             {
                 self.own_rights.include(again);
             }
-            if matches!(&answered, Err(Refusal::Short(..))) {
+            if matches!(&answered, Err(Refusal::Short(..) | Refusal::Asks(_))) {
                 self.touched[index].steps.note_shortage();
             }
             match answered {
@@ -261,6 +267,11 @@ impl Interactive {
                         // After ROLLBACK TO the error must stay true, so it has to come from an owner.
                         _ => self.touched[index].creates = true,
                     }
+                }
+                Err(asks @ Refusal::Asks(_)) => {
+                    self.stopped =
+                        statements.into_iter().filter(|it| it.seed != 0).map(|it| (it.seed, it)).collect();
+                    return Err(asks);
                 }
                 Err(refusal) => Box::pin(self.outlast(index, refusal, &mut patience, cancel)).await?,
             }
@@ -536,7 +547,7 @@ impl Interactive {
         }
     }
 
-    async fn commit_in_present(mut self, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
+    async fn commit_in_present(&mut self, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
         if let Err(refusal) = self.check_on_course().and_then(|()| Ok(self.reservations.check_all_used()?)) {
             return outcome(Err(refusal));
         }
@@ -550,6 +561,9 @@ impl Interactive {
                 // One of them has called a function that writes.
                 let committed = Box::pin(self.commit_in_present(Vec::new(), cancel)).await;
                 return match committed.error {
+                    Some(error) if error.question().is_some() => {
+                        Outcome { answers: ran.answers, ..Outcome::failed(error) }
+                    }
                     Some(error) => Outcome::failed(error),
                     None => Outcome { answers: ran.answers, ..committed },
                 };
@@ -630,6 +644,7 @@ impl Transaction for Interactive {
                     (all.error, all.unanswered) = (error, unanswered);
                 }
                 Err(Refusal::Failed(error)) if error.state != SqlState::CANCELED => all.error = Some(*error),
+                Err(asks @ Refusal::Asks(_)) => all.error = Some(asks.into_error()),
                 Err(refusal) => return outcome(Err(refusal)),
             }
         }
@@ -713,7 +728,7 @@ impl Transaction for Interactive {
     }
 
     /// A read of the past cannot go with the commit, so it runs first, and so does whatever comes before it.
-    async fn commit(mut self, mut statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
+    async fn commit(&mut self, mut statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
         let Some(last) = statements.iter().rposition(|routed| routed.terms.as_of.is_some()) else {
             return self.commit_in_present(statements, cancel).await;
         };
@@ -733,7 +748,8 @@ impl Transaction for Interactive {
         }
         let later = Box::pin(self.commit_in_present(rest, cancel)).await;
         let voids_answers = [SqlState::RETRY, SqlState::OUTCOME_UNKNOWN, SqlState::CANCELED];
-        if later.error.as_ref().is_some_and(|error| voids_answers.contains(&error.state)) {
+        if later.error.as_ref().is_some_and(|it| voids_answers.contains(&it.state) && it.question().is_none())
+        {
             return later;
         }
         earlier.answers.extend(later.answers);

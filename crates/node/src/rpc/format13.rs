@@ -37,7 +37,12 @@ sql::tagged! {
 impl Results {
     fn layout(&self, is_format_13: bool) -> Layout<'_> {
         let (answers, mut error) = (Cow::Borrowed(&self.answers[..]), Cow::Borrowed(&self.error));
-        if self.revised.is_none() && self.unanswered.is_none() {
+        // Only the new form can say that an error in the words of a question is none.
+        let is_misleading = self
+            .error
+            .as_ref()
+            .is_some_and(|it| it.question().is_none() && format13::question_in(it).is_some());
+        if self.revised.is_none() && self.unanswered.is_none() && !is_misleading {
             return Layout { answers, error, more: More::None };
         }
         let (mut revised, unanswered) = (self.revised.clone(), self.unanswered.clone());
@@ -70,6 +75,11 @@ impl<'de> Deserialize<'de> for Results {
         let Layout { answers, error, more } = Layout::deserialize(deserializer)?;
         let mut results =
             Self { answers: answers.into_owned(), error: error.into_owned(), ..Self::default() };
+        if let Some(error) = results.error.as_mut().filter(|_| !matches!(more, More::Tagged(_)))
+            && let Some(question) = format13::question_in(error)
+        {
+            error.details.get_or_insert_default().question = Some(question);
+        }
         match more {
             More::None => {}
             More::Tagged(tagged) => {

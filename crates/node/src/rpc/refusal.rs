@@ -30,6 +30,8 @@ pub enum Refusal {
     /// With the shard at which it arose, unless it concerns none.
     Retry(Cause, Option<ShardId>),
     Unknown(Cause, Option<ShardId>),
+    /// See [`sql::Stop::Asks`]. From format 14.
+    Asks(Box<values::Question>),
 }
 
 /// What a part lacks before it can run to its end.
@@ -176,6 +178,7 @@ impl Refusal {
             }
             Self::Canceled => SqlError::new(SqlState::CANCELED, "canceling statement due to user request"),
             Self::Failed(error) => *error,
+            Self::Asks(question) => (*question).into(),
             Self::Elsewhere(_) | Self::Busier(..) | Self::Unready(_) => {
                 Self::from(Cause::Moving).into_error()
             }

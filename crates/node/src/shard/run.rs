@@ -387,6 +387,7 @@ impl Runner {
                 Err(Stop::Unreadable(error)) if effort.is_on_the_past => return Err(effort.lose(error)),
                 Err(Stop::Unreadable(error)) => return Err(self.blame(shard, error).await),
                 Err(Stop::OverLimit(error)) => return Err(Refusal::Failed(error)),
+                Err(Stop::Asks(_, question)) => return Err(Refusal::Asks(question)),
                 Err(Stop::OverBudget | Stop::Canceled | Stop::Short(..) | Stop::Needs(..)) => {
                     return Err(Refusal::Canceled);
                 }
@@ -474,6 +475,7 @@ impl Runner {
             Stop::Unreadable(error) if effort.is_on_the_past => return Err(effort.lose(error)),
             Stop::Unreadable(error) => return Err(Box::pin(self.blame(shard, error)).await),
             Stop::Needs(_, template) => return Err(Refusal::Needs(template)),
+            Stop::Asks(_, question) => return Err(Refusal::Asks(question)),
             Stop::Canceled => return Err(Refusal::Canceled),
             Stop::OverLimit(error) => return Err(Refusal::Failed(error)),
             Stop::Short(..) => unreachable!("it has been made a result"),
@@ -733,8 +735,10 @@ fn perform_once(
     let sql::Run { mut answers, result, mut drawn, unanswered, footprint } =
         match run(image, &statements, &options) {
             Ok(run) => run,
-            // The second only read when its client was answered.
-            Err(Stop::Short(index, ..) | Stop::Needs(index, _)) if index < earlier.len() => {
+            // It needed no more than it had when its client was answered.
+            Err(Stop::Short(index, ..) | Stop::Needs(index, _) | Stop::Asks(index, _))
+                if index < earlier.len() =>
+            {
                 return Err(Halt::Conflict);
             }
             Err(Stop::Short(index, shortage, prelude)) => {

@@ -24,10 +24,11 @@ fn a_deferred_triggers_draw_is_kept_across_databases() {
 #[test]
 fn no_id_is_told_that_a_question_takes_back() {
     on_three_nodes(async |cluster| {
-        let audit = function("audit()", "void", "DELETE FROM noise; PERFORM current_setting('work_mem')");
+        let audit = function("audit()", "void", "DELETE FROM noise; SET work_mem = '1MB'");
         let (mut first, mut second) = two_after(cluster, &format!("CREATE SEQUENCE s; {audit}")).await;
         assert_eq!(first.say("BEGIN; INSERT INTO noise VALUES (nextval('s'))").await, "");
-        let rest = "INSERT INTO noise VALUES (nextval('s')) RETURNING n; SELECT audit(); COMMIT";
+        let rest =
+            "INSERT INTO noise VALUES (nextval('s')) RETURNING n; SELECT audit(); SHOW work_mem; COMMIT";
         let Err(Failure::Refused(refusal)) = first.0.query(rest).await else { panic!("it asked nothing") };
         let next = second.say("SELECT nextval('s')").await;
         assert!(

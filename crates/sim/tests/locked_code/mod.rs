@@ -1034,19 +1034,40 @@ fn a_row_without_a_key_stays_locked_when_its_table_is_retyped() {
 }
 
 #[test]
-#[should_panic(expected = "it was not refused")]
-fn known_bug_a_table_is_redefined_under_its_sessions_cursor() {
+fn a_table_is_not_redefined_under_its_sessions_cursor() {
     on_three_nodes(async |cluster| {
         let (mut client, _) = two_after(cluster, "INSERT INTO noise SELECT generate_series(1, 3000)").await;
         let mut told = Vec::new();
         for change in ["TRUNCATE noise", "DROP TABLE noise", "ALTER TABLE noise ALTER n TYPE bigint USING -n"]
         {
             client.say("BEGIN; DECLARE c CURSOR FOR SELECT lpad(n::text, 1000) FROM noise").await;
-            told.push(client.say(change).await);
-            client.say("MOVE 2999 IN c").await;
+            told.push(client.say(&format!("SAVEPOINT a; {change}")).await);
+            client.say("ROLLBACK TO a; MOVE 2999 IN c").await;
             assert_eq!(client.say("FETCH ALL FROM c").await.trim(), "3000", "{change}");
             client.say("ROLLBACK").await;
         }
         assert_eq!(told, ["55006"; 3], "it was not refused");
     });
+}
+
+#[test]
+fn a_commit_that_needs_its_session_keeps_its_locks_and_writes_once() {
+    for is_disturbed in [false, true] {
+        on_three_nodes(async |cluster| {
+            let set_up = format!(
+                "CREATE SEQUENCE s START 7; {}",
+                function("drawn()", "bigint", "RETURN currval('s')")
+            );
+            let (mut first, mut second) = two_after(cluster, &set_up).await;
+            assert_eq!(first.say("BEGIN; SELECT nextval('s')").await, "7");
+            assert_eq!(first.say("SELECT cents FROM balance FOR UPDATE").await, "100");
+            if is_disturbed {
+                disturb(cluster).await;
+            }
+            let pay =
+                "UPDATE balance SET cents = cents + 1; UPDATE balance SET cents = cents + drawn(); COMMIT";
+            let double = "UPDATE balance SET cents = cents * 2 RETURNING cents";
+            assert_eq!(behind(cluster, (&mut second, double), (&mut first, pay)).await, ["216", ""]);
+        });
+    }
 }

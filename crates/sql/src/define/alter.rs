@@ -118,6 +118,11 @@ impl Definer<'_> {
             (Alteration::Rename(to), _) => self.rename(relation.id(), to),
             (Alteration::SetSchema(to), _) => self.set_schema(relation.id(), to),
             (Alteration::Owner(_), Relation::Index(..)) => Ok(()),
+            (Alteration::Owner(_) | Alteration::Parameters(..), Relation::Table(table))
+                if self.runner.connection.context().is_in_use(table.id) && !table.is_partitioned() =>
+            {
+                self.check_not_in_use(table.id, "ALTER TABLE")
+            }
             (Alteration::Owner(role), _) => self.set_owner(relation.id(), role),
             (Alteration::RenameColumn(..), Relation::Table(table)) if table.query.is_some() => {
                 refuse("renaming a column of a materialized view")
@@ -141,7 +146,7 @@ impl Definer<'_> {
 
     fn alter_table(&mut self, id: Id, operations: &[Operation]) -> Result<()> {
         let family = self.with_partitions(id);
-        family.iter().try_for_each(|&id| self.check_nothing_pending(id, "ALTER TABLE"))?;
+        family.iter().try_for_each(|&id| self.check_not_in_use(id, "ALTER TABLE"))?;
         let (rest, first): (Vec<_>, Vec<_>) =
             in_order(operations)?.into_iter().partition(|operation| pass(operation) >= Pass::SetDefault);
         self.check_draws_apart(id, operations)?;
@@ -483,7 +488,7 @@ impl Definer<'_> {
             return self.drop_index(id, index.id, cascade);
         }
         if let Some(key) = self.catalog.table(id).foreign_keys.iter().find(|key| key.name == name) {
-            self.check_nothing_pending(key.parent, "ALTER TABLE")?;
+            self.check_not_in_use(key.parent, "ALTER TABLE")?;
         }
         self.catalog.table_mut(id).checks.retain(|check| check.name != name);
         self.drop_foreign_keys(|table, key| table == id && key.name == name, true)

@@ -72,7 +72,7 @@ impl Definer<'_> {
                     )
                 }
                 Relation::Table(table) => {
-                    pending = pending.and(self.check_nothing_pending(table.id, "DROP TABLE"))
+                    pending = pending.and(self.check_not_in_use(table.id, "DROP TABLE"))
                 }
                 _ => {}
             }
@@ -204,7 +204,7 @@ impl Definer<'_> {
                 fail!(WRONG_OBJECT_TYPE, "cannot truncate only a partitioned table");
             }
             for id in self.with_partitions(id) {
-                self.check_nothing_pending(id, "TRUNCATE")?;
+                self.check_not_in_use(id, "TRUNCATE")?;
                 tables.extend((!tables.contains(&id)).then_some(id));
             }
         }
@@ -222,7 +222,7 @@ impl Definer<'_> {
                 return Err(SqlError::new(SqlState::NOT_SUPPORTED, message).with_hint(hint));
             }
             self.require(&Need::new(child.id, Kind::Table, Allowed::TRUNCATE))?;
-            self.check_nothing_pending(child.id, "TRUNCATE")?;
+            self.check_not_in_use(child.id, "TRUNCATE")?;
             tables.push(child.id);
         }
         tables.iter().for_each(|&id| self.runner.connection.context().locks.note_replacement(id));

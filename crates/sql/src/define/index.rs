@@ -51,7 +51,7 @@ impl Definer<'_> {
         }
         let kind = if *unique { IndexKind::Unique } else { IndexKind::Plain };
         let mut index = Index { nulls_are_equal: *nulls_are_equal, ..self.index_of(table, kind, indexed)? };
-        self.check_nothing_pending(table.id, "CREATE INDEX")?;
+        self.check_not_in_use(table.id, "CREATE INDEX")?;
         // The last slice is sent again if its answer is lost.
         let slice = self.slice.and_then(crate::Statement::slice).map(|(slice, _)| slice);
         let expected = name.as_deref().map(str::as_bytes).or_else(|| self.slice?.expected_name());

@@ -62,6 +62,7 @@ impl Definer<'_> {
             );
         }
         let id = table.id;
+        self.check_not_in_use(id, "REFRESH MATERIALIZED VIEW")?;
         if self.rights.owner(id).is_missing() && self.catalog.tables.iter().any(|it| it.has_row_security) {
             let message =
                 format!("materialized view \"{name}\" has no owner, so which rows it may show is not known");

@@ -344,6 +344,20 @@ impl<'a> Definer<'a> {
         self.runner.connection.context().check_absent(name)
     }
 
+    /// As in PostgreSQL, a table stays as it is while a cursor of its own session reads it.
+    fn check_not_in_use(&self, id: Id, action: &str) -> Result<()> {
+        let table = self.catalog.table(id);
+        // A partitioned table counts as read with any one of its partitions, and each of those has its own turn.
+        if !table.is_partitioned() && self.runner.connection.context().is_in_use(id) {
+            let message = format!(
+                "cannot {action} \"{}\" because it is being used by active queries in this session",
+                table.name
+            );
+            return Err(SqlError::new(SqlState::OBJECT_IN_USE, message));
+        }
+        self.check_nothing_pending(id, action)
+    }
+
     /// A deferred check speaks of a table as it was, so the table must stay so until the check is made.
     fn check_nothing_pending(&self, id: Id, action: &str) -> Result<()> {
         if run::has_pending_checks(self.runner.connection, &self.catalog, id)? {

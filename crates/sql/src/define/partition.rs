@@ -216,7 +216,7 @@ impl Definer<'_> {
         if self.catalog.partitions(parent).all(|table| table.id != id) {
             fail!(UNDEFINED_TABLE, "relation is not a partition of relation \"{}\"", above.name);
         }
-        self.check_nothing_pending(id, "ALTER TABLE")?;
+        self.check_not_in_use(id, "ALTER TABLE")?;
         let table = self.catalog.table_mut(id);
         let inherited = std::mem::take(&mut table.partitioning.inherited);
         table.triggers.retain(|trigger| inherited.iter().all(|(own, _)| *own != trigger.id));

@@ -70,6 +70,7 @@ pub fn within(
         let mut context = connection.context();
         let settings = std::mem::take(&mut context.running().settings);
         context.owed.note_settings(&settings);
+        context.note_left_open(&cursors);
         Ok((answer, Effects { cursors, settings, ..std::mem::take(&mut context.running().effects) }))
     });
     let mut context = connection.context();

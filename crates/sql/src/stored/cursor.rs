@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use catalog::objects::Declared;
+use catalog::{Id, objects::Declared};
 use serde::{Deserialize, Serialize};
 use syntax::plpgsql::{Motion, Place, Rows, Sql, Typing, Var};
 use values::{Result, SqlError, Type, Value, fail};
@@ -16,7 +16,7 @@ use super::{
     nested,
 };
 use crate::{
-    Answer, Column,
+    Answer, Column, Effects,
     rights::RoleKey,
     run::{self, Collected, Row},
     sqlite::Connection,
@@ -33,6 +33,9 @@ pub struct Cursors {
     pub count: u64,
     /// A function that takes or returns one has been called, so the client may learn the name of any.
     pub are_shared: bool,
+    /// The tables that the queries of the FOR loops under way read.
+    #[serde(skip)]
+    pub looped_over: Vec<Id>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -51,6 +54,9 @@ struct Cursor {
     /// If its query locks rows: its [watch](super::unfetched), and whether it may pass over those that have been changed.
     #[serde(skip)]
     locking: Option<(usize, bool)>,
+    /// Those that it reads. After a COMMIT it has only its rows.
+    #[serde(skip)]
+    tables: Arc<[Id]>,
 }
 
 /// Whose rows a cursor has.
@@ -87,6 +93,11 @@ impl Cursor {
 }
 
 impl Cursors {
+    pub fn are_reading(&self, table: Id) -> bool {
+        account::charge(self.open.len());
+        self.looped_over.contains(&table) || self.open.values().any(|it| it.tables.contains(&table))
+    }
+
     pub fn close_after(&mut self, count: u64) {
         account::charge(self.open.len());
         self.open.retain(|_, it| it.number <= count);
@@ -100,14 +111,15 @@ impl Cursors {
         let left = |(name, mut cursor): (String, Cursor)| {
             let sender = connection.context().actor.key();
             cursor.pass_to(sender, sender)?;
-            let Cursor { shape, columns, rows, at, .. } = cursor;
+            let Cursor { shape, columns, rows, at, tables, .. } = cursor;
+            let effects = Effects { tables: tables.to_vec(), ..Effects::default() }.boxed();
             let types = Vec::from_iter(shape.fields.iter().map(|field| field.1.ty));
             // A query that its session has run comes with no plan.
             let column = |(name, declared): &(String, Declared)| Column::new(name, declared.ty.oid(), -1);
             let columns = columns.or_else(|| Some(shape.fields.iter().map(column).collect()));
             Ok(LeftOpen {
                 name,
-                rows: Answer { columns, ..run::answer_of(connection, &types, &rows)? },
+                rows: Answer { columns, effects, ..run::answer_of(connection, &types, &rows)? },
                 position: at,
             })
         };
@@ -139,7 +151,7 @@ impl Frame<'_> {
             // Only the session knows how many its other statements have opened.
             _ => format!("{UNNAMED} {}>", (running.caller.seed >> 16) + number),
         };
-        if running.cursors.open.contains_key(&name) {
+        if running.cursors.open.contains_key(&name) || context.has_cursor(&name) {
             fail!(DUPLICATE_PORTAL, "cursor \"{name}\" already in use");
         }
         drop(context);
@@ -159,10 +171,21 @@ impl Frame<'_> {
             ));
         }
         let reader = if is_pinned { Reader::Anyone } else { self.reader_of(&outcome)? };
+        let tables =
+            outcome.prepared.as_ref().map(|it| it.plan.tables_kept_open()).unwrap_or_default().into();
         let columns = outcome.prepared.and_then(|it| it.plan.columns.clone());
         self.data[cursor] = Datum::of(Type::Text, &*name);
-        let opened =
-            Cursor { shape, columns, rows: outcome.rows.into(), at: 0, number, is_pinned, reader, locking };
+        let opened = Cursor {
+            shape,
+            columns,
+            rows: outcome.rows.into(),
+            at: 0,
+            number,
+            is_pinned,
+            reader,
+            locking,
+            tables,
+        };
         self.connection.context().running().cursors.open.insert(name, opened);
         Ok(())
     }

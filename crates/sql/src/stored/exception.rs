@@ -17,7 +17,7 @@ use crate::{
 /// Whether PostgreSQL would have raised it too. A handler that caught one of our refusals or limits would turn it into an answer.
 fn is_postgres_error(error: &SqlError) -> bool {
     !error.is_refusal()
-        && !crate::asking::is_question(error)
+        && error.question().is_none()
         && !matches!(&error.state.0[..2], b"53" | b"54" | b"57" | b"XX")
 }
 

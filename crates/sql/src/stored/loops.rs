@@ -73,7 +73,9 @@ impl<'a> Frame<'a> {
         body: &'a [Statement],
     ) -> Result<Flow<'a>> {
         let mut watch = None;
+        let outer = self.connection.context().running().cursors.looped_over.len();
         let flow = self.go_round(label, cycle, body, &mut watch);
+        self.connection.context().running().cursors.looped_over.truncate(outer);
         let watch = watch.and_then(|it| self.connection.context().running().overlap.unfetched.0.remove(&it));
         flow.and_then(|flow| watch.map_or(Ok(()), |it| it.check_nothing_is_left()).map(|()| flow))
     }
@@ -238,6 +240,8 @@ impl<'a> Frame<'a> {
                 let Some(shape) = outcome.shape else {
                     fail!(INVALID_CURSOR_DEFINITION, "cannot open this query as cursor")
                 };
+                let tables = outcome.prepared.iter().flat_map(|it| it.plan.tables_kept_open());
+                self.connection.context().running().cursors.looped_over.extend(tables);
                 let is_of_write =
                     outcome.prepared.as_ref().is_some_and(|it| it.plan.command != Command::Select);
                 let mut context = self.connection.context();

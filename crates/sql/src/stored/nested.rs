@@ -6,7 +6,7 @@ use values::{Result, SqlError, Value};
 
 use super::overlap::Open;
 use crate::{
-    Answer, Command, IfWrites, Object, Statement, Stop, define,
+    Answer, Command, IfWrites, Object, Stop, define,
     plan::{Calls, HiddenCatalogs, Late, Plan, Step, Work},
     run::{self, Carried, Collected, Row, Runner},
     schema::Schema,
@@ -192,7 +192,7 @@ fn admit(context: &mut Context, plan: &Plan) -> Result<()> {
             refuse("writing in a function while a cursor FOR UPDATE is open")
         }
         _ if caller.may_write() && caller.is_unaudited && matches!(plan.work, Work::Define(_)) => {
-            Err(Statement::unaudited())
+            Err(crate::asking::question(crate::asking::Wants::AUDIT))
         }
         _ if caller.may_write() => Ok(()),
         IfWrites::Ask => {

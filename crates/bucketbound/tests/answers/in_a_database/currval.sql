@@ -20,10 +20,10 @@ SELECT id, v, id = currval('t_id_seq') FROM t ORDER BY id
 SELECT nextval('s'); SELECT setval('s', 500); SELECT setval('t_id_seq', 50, false); SELECT lastval(), currval('t_id_seq')
 SELECT currval('t')
 INSERT INTO t (v) VALUES (0)
-!SELECT lastval()
+SELECT lastval()
 INSERT INTO t (v) VALUES (1)
 SELECT lastval()
-!SELECT currval('s')
+SELECT currval('s')
 !CREATE TABLE u (a bigint DEFAULT currval('s'))
 DISCARD ALL
 SELECT lastval()
