@@ -37,20 +37,13 @@ pub struct Locked {
 }
 
 impl Locked {
-    /// Before the key comes the name that the release of format 12 gives the lock, if that differs, after its length.
     fn call(&self, function: &str, contents: Option<&Typed>) -> String {
         let (table, key) = match self.in_partition.split_first() {
             Some((table, key)) => (table.sql.clone(), key),
             None => (self.table.to_string(), &self.key[..]),
         };
         let key = join(key.iter().chain(contents).map(|value| &value.sql), ", ");
-        let mut former = Vec::new();
-        if !self.in_partition.is_empty() && self.key.len() + self.in_partition.len() <= MOST_COLUMNS {
-            former.push(self.table.to_string());
-            former.extend(self.key.iter().map(|value| value.sql.clone()));
-        }
-        let former = join([former.len().to_string()].into_iter().chain(former), ", ");
-        format!("{function}({table}, {}, {}, {former}, {key})", self.strength as u8, self.if_locked as u8)
+        format!("{function}({table}, {}, {}, {key})", self.strength as u8, self.if_locked as u8)
     }
 
     pub fn skip(&self) -> Option<String> {

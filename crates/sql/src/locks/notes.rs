@@ -220,9 +220,9 @@ impl Notes {
         self.name();
         match &self.own.replay {
             Some(replay) if replay.has(wanted.target) => false,
-            Some(replay) if replay.is_of_last_release() || replay.was_busy(wanted) => true,
+            Some(replay) if replay.was_busy(wanted) => true,
             _ if self.is_taken(wanted) => {
-                wanted.remarks_on_busy().into_iter().for_each(|it| self.remark(it));
+                self.remark(wanted.remark_on_busy());
                 true
             }
             _ => self.passes_free_row(wanted, row),
@@ -247,35 +247,6 @@ impl Notes {
         plan.table_locks.iter().for_each(|&lock| self.want(lock));
     }
 
-    /// The release of format 12 has a `former` name for the lock on a row of a partitioned table without a primary key.
-    /// This is the one that the row's holder, or the statement's first run, knows it by.
-    pub fn name_in_use(&self, wanted: Wanted, former: Option<Wanted>) -> Wanted {
-        let Some(former) = former else { return wanted };
-        let (replay, names) = (self.own.replay.as_ref(), || [wanted, former].into_iter());
-        names()
-            .find(|it| replay.is_some_and(|replay| replay.has(it.target) || replay.was_busy(it)))
-            .or_else(|| names().find(|it| self.is_taken(it)))
-            .unwrap_or(wanted)
-    }
-
-    /// Takes [both names](Self::name_in_use) while that release may be the database's next owner.
-    pub fn want_row(&mut self, wanted: Wanted, former: Option<Wanted>) {
-        if let Some(former) = former.filter(|_| self.locking.listing != Listing::Contents) {
-            let took = |it: Wanted| self.own.replay.as_ref().is_some_and(|replay| replay.has(it.target));
-            let takes_both = match (took(wanted), took(former)) {
-                (false, true) => return self.want(former),
-                (true, took_both) => took_both,
-                (false, false) => pages::active_format() < 13 || self.is_taken(&former),
-            };
-            if takes_both {
-                let rows = self.own.query.taken;
-                self.want(former);
-                self.own.query.taken = rows;
-            }
-        }
-        self.want(wanted);
-    }
-
     pub fn want(&mut self, mut wanted: Wanted) {
         wanted.timeout = self.own.query.timeout;
         if self.own.query.refused.is_some() {
@@ -289,12 +260,12 @@ impl Notes {
                 wanted.target = Target::Table(wanted.table);
             }
             if self.is_refused(&wanted) {
-                wanted.remarks_on_busy().into_iter().for_each(|it| self.remark(it));
+                self.remark(wanted.remark_on_busy());
                 self.own.query.refused = Some(wanted);
                 return;
             } else if !self.locking.refused.is_empty() {
                 // Code that has tried until it got the lock would try for ever in a replay.
-                self.own.remarks.remove(&wanted.remarks_on_busy()[0]);
+                self.own.remarks.remove(&wanted.remark_on_busy());
             }
         }
         self.footprint.add(wanted);

@@ -17,17 +17,17 @@ use super::{IfLocked, Mode, Target, Wanted};
 
 /// Says that a search reads more than the rows that it may take.
 pub(super) const CONSULTS_TABLES: u32 = 0;
-/// Only tells a first run that has nothing to remark from one that the last release made, which knew no remarks.
+/// A node of format 13 takes a first run without any remark for one of format 12, and replays it more strictly.
 pub(super) const NO_QUERY: u32 = 1;
-/// Says that some names stand for busy locks, which format 12 has no other way to send.
-const SOME_ARE_BUSY: u32 = 2;
+/// As that node has it.
+const LEAST_NAME: u32 = 3;
 
 pub(super) fn hash_of(parts: &impl serde::Serialize) -> u64 {
     xxh3_64(&postcard::to_stdvec(parts).expect("plain data serializes"))
 }
 
 pub(super) fn name(parts: &impl serde::Serialize) -> u32 {
-    (hash_of(parts) as u32).max(SOME_ARE_BUSY + 1)
+    (hash_of(parts) as u32).max(LEAST_NAME)
 }
 
 /// Names a statement's queries by a hash of their text, and by how often that has run.
@@ -52,15 +52,8 @@ impl Wanted {
     }
 
     /// Says that another transaction had this lock.
-    pub(super) fn remarks_on_busy(&self) -> Vec<Self> {
-        match pages::active_format() >= 13 {
-            true => vec![Self::remark(self.as_busy())],
-            false => vec![Self::remark(self.as_busy_in_format_12()), Self::remark_on_query(SOME_ARE_BUSY)],
-        }
-    }
-
-    fn as_busy_in_format_12(&self) -> Target {
-        Target::Table(name(&self.as_busy()))
+    pub(super) fn remark_on_busy(&self) -> Self {
+        Self::remark(self.as_busy())
     }
 
     /// False for a remark, which nobody takes or waits for.
@@ -92,20 +85,15 @@ impl Replay {
     }
 
     pub fn met_locks(&self) -> bool {
-        matches!(self.first.last(), Some(Target::Busy(_))) || self.came_to(SOME_ARE_BUSY)
+        matches!(self.first.last(), Some(Target::Busy(_)))
     }
 
     pub fn was_busy(&self, wanted: &Wanted) -> bool {
-        self.met_locks() && (self.has(wanted.as_busy()) || self.has(wanted.as_busy_in_format_12()))
+        self.met_locks() && self.has(wanted.as_busy())
     }
 
     pub fn came_to(&self, name: u32) -> bool {
         self.has(Target::Table(name))
-    }
-
-    /// Such a first run says only which rows it took, so its replay takes those and no others.
-    pub fn is_of_last_release(&self) -> bool {
-        !matches!(self.first.first(), Some(Target::Table(_)))
     }
 
     pub fn take(&mut self, target: Target) {

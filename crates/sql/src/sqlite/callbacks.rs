@@ -178,30 +178,21 @@ fn cells<'a>(call: &'a Call, first: usize) -> Result<Vec<values::Cell<'a>>> {
     (first..call.len()).map(|at| super::cell(call.get_raw(at))).collect()
 }
 
-/// The lock, and the same by its [former name](Notes::name_in_use). `None` for a row that needs none.
-fn row_lock(call: &Call, locks: &Notes) -> Result<Option<(Wanted, Option<Wanted>)>> {
+/// `None` for a row that needs none.
+fn row_lock(call: &Call, locks: &Notes) -> Result<Option<Wanted>> {
     let [table, strength, if_locked] =
         [0, 1, 2].map(|at| call.get_raw(at).as_i64().unwrap_or_default() as u32);
-    let wanted = |table, target| Wanted {
+    Ok(locks.target(table, cells(call, KEY_OF_LOCK)?.into_iter()).map(|target| Wanted {
         table,
         target,
         mode: Mode::ON_ROWS[strength as usize],
         if_locked: [IfLocked::Wait, IfLocked::Skip, IfLocked::Fail][if_locked as usize],
         timeout: None,
-    };
-    let mut cells = cells(call, 4)?.into_iter();
-    let mut former = cells.by_ref().take(key_of_lock(call) - 4);
-    let former = former.next().map(|_| {
-        let parent = call.get_raw(4).as_i64().unwrap_or_default() as u32;
-        wanted(parent, locks::Target::row(parent, former))
-    });
-    Ok(locks.target(table, cells).map(|target| (wanted(table, target), former)))
+    }))
 }
 
-/// Where the key begins among the arguments, after the lock's former name.
-fn key_of_lock(call: &Call) -> usize {
-    4 + call.get_raw(3).as_i64().unwrap_or_default() as usize
-}
+/// Where the row's key begins among the arguments.
+const KEY_OF_LOCK: usize = 3;
 
 fn text<'a>(call: &'a Call, at: usize) -> &'a str {
     call.get_raw(at).as_str().unwrap_or_default()
@@ -221,13 +212,13 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
     scalar!(names::LOCK, volatile, |call, context| {
         if let Some(watch) = context.running.as_mut().and_then(|it| it.overlap.gathering()) {
             // The last argument is the row's contents.
-            let mut key = cells(call, key_of_lock(call))?;
+            let mut key = cells(call, KEY_OF_LOCK)?;
             key.pop();
             watch
                 .note_lock(locks::hash(call.get_raw(0).as_i64().unwrap_or_default() as u32, key.into_iter()));
         }
-        if let Some((wanted, former)) = row_lock(call, &context.locks)? {
-            context.locks.want_row(wanted, former);
+        if let Some(wanted) = row_lock(call, &context.locks)? {
+            context.locks.want(wanted);
         }
         Ok(true)
     });
@@ -237,10 +228,9 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
     }));
     scalar!(names::SPARE_PAGES, volatile, |_call, context| Ok(context.spare_pages));
     scalar!(names::SKIPS, volatile, |call, context| {
-        Ok(row_lock(call, &context.locks)?.is_some_and(|(wanted, former)| {
-            let name = context.locks.name_in_use(wanted, former);
-            let key = || (key_of_lock(call)..call.len()).filter_map(|at| call.get(at).ok()).collect();
-            context.locks.skips(&name, Some(&|| locks::RowName { table: wanted.table, key: key() }))
+        Ok(row_lock(call, &context.locks)?.is_some_and(|wanted| {
+            let key = || (KEY_OF_LOCK..call.len()).filter_map(|at| call.get(at).ok()).collect();
+            context.locks.skips(&wanted, Some(&|| locks::RowName { table: wanted.table, key: key() }))
         }))
     });
     for (name, flags) in [(names::CALL, steady), (names::CALL_VOLATILE, volatile)] {

@@ -8,7 +8,6 @@ mod in_place;
 mod indexes;
 mod limits;
 mod online;
-mod replays;
 mod sequences;
 mod staging;
 mod stored;
