@@ -135,6 +135,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [Savepoints at the owner](savepoints-at-the-owner.md) | current |
 | sessions | [Sessions run ahead, and go back on an error](sessions-run-ahead.md) | current |
 | sessions | [A query gives its rows a window at a time](streaming-results.md) | current |
+| sessions | [Facts between a session and an owner have types](typed-facts-between-a-session-and-an-owner.md) | current |
 | sessions | [A bounded life for every request](overdue-requests.md) | replaced |
 | security | [A grant is for a database, not for its name](a-grant-is-for-one-database.md) | current |
 | security | [An account for every statement](an-account-for-every-statement.md) | current |
@@ -213,12 +214,10 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [Cases that the fixes for damage and erasure left](bug-what-damage-and-size-still-keep.md) | open |
 | history | [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md) | open |
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
-| sql | [A function's cursor replaces an open one of its name](bug-a-functions-cursor-replaces-its-namesake.md) | open |
 | sql | [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md) | open |
 | sql | [Two merchants' oids can overlap](bug-small-differences-that-give-no-error.md) | open |
 | sql | [The catalogs and grants are wrong in some details](bug-the-catalogs-and-grants-are-wrong-in-details.md) | open |
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
-| sessions | [A table is redefined under its session's cursor](bug-a-table-is-redefined-under-a-cursor.md) | open |
 | sessions | [A vanished client kept its locks for a quarter of an hour](bug-a-vanished-client-kept-its-locks.md) | open |
 | sessions | [An advisory key cannot be taken in both ways](bug-an-advisory-key-is-taken-in-two-ways.md) | open |
 | sessions | [Debezium's incremental snapshot skipped a busy table](bug-debezium-skipped-a-busy-table.md) | open |
@@ -430,6 +429,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [An aggregate with FILTER left out rows of a frame that began after its row](bug-a-filtered-window-left-out-rows.md) | fixed |
 | sql | [A function in SQL was cut short, or locked nothing](bug-a-function-in-sql-was-cut-short.md) | fixed |
 | sql | [A function in SQL read its times in UTC](bug-a-function-read-times-in-utc.md) | fixed |
+| sql | [A function's cursor replaces an open one of its name](bug-a-functions-cursor-replaces-its-namesake.md) | fixed |
 | sql | [A function with `SET search_path` used the wrong table](bug-a-functions-path-found-the-wrong-table.md) | fixed |
 | sql | [A pattern's group was filled where PostgreSQL leaves it out, or from another round](bug-a-group-was-filled-that-postgres-leaves-out.md) | fixed |
 | sql | [A join dropped a sorted subquery's order](bug-a-join-dropped-a-subquerys-order.md) | fixed |
@@ -546,6 +546,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A session could set a sequence after it had lost its advisory lock](bug-a-setval-outlived-its-lock.md) | fixed |
 | sessions | [A stream failed if it read on during a takeover](bug-a-stream-failed-during-a-takeover.md) | fixed |
 | sessions | [A query committed its first part, and then reported a syntax error](bug-a-syntax-error-came-after-a-commit.md) | fixed |
+| sessions | [A table is redefined under its session's cursor](bug-a-table-is-redefined-under-a-cursor.md) | fixed |
 | sessions | [A wait for an advisory lock never ended after its node was replaced](bug-a-wait-for-an-advisory-lock-never-ended.md) | fixed |
 | sessions | [An empty file passed `HEADER MATCH`, and a misspelt setting was accepted](bug-an-empty-file-and-a-misspelt-setting-passed.md) | fixed |
 | sessions | [An id from before a question was given again](bug-an-id-before-a-question-was-given-again.md) | fixed |

@@ -37,6 +37,11 @@ We first meant to keep every cursor's tables on the image. But a query that stre
 - A deferred trigger of a whole transaction got 0A000 for `currval` and for settings. It may now ask, in the name of the statement that deferred it.
 - A whole transaction that fails under a savepoint runs up to three times, and leaves gaps in its sequences. That was so before, and stays.
 
+## Beside a real 0.2.0
+
+We ran 105 such cases on a cluster of one node of each build, with each as the session's node and each as the owner, and a write before COMMIT so that digests were compared. Then 28 open transactions spanned `upgrade --finish`.
+That found a bug which no test of one build could: in format 13, a new owner dropped the effects of a COMMIT that succeeded, so `currval` missed a deferred trigger's draw.
+
 ## How it meets the rest
 
 | | |

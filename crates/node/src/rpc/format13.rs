@@ -50,7 +50,9 @@ impl Results {
             return Layout { answers, error, more: More::Tagged(Box::new(Tagged { revised, unanswered })) };
         }
         if let Some(mut unanswered) = unanswered {
-            if let (Some(failure), Some(effects)) = (&self.error, unanswered.effects.take()) {
+            if let Some(failure) = &self.error
+                && let Some(effects) = unanswered.effects.take()
+            {
                 error = Cow::Owned(Some(format13::spelt_error(failure, &effects)));
                 unanswered.effects =
                     sql::Effects { undone_settings: Vec::new(), may_have_deferred: false, ..*effects }
@@ -150,6 +152,17 @@ mod tests {
             let read: Results = postcard::from_bytes(&bytes).unwrap();
             assert_eq!((&read.answers, &read.error), (&results.answers, &results.error));
             assert_eq!((&read.revised, &read.unanswered), (&results.revised, &results.unanswered));
+        }
+    }
+
+    #[test]
+    fn both_forms_keep_what_a_commit_has_done() {
+        let mut results = Results::default();
+        results
+            .add_unanswered(with_effects(Effects { drew: Some(Default::default()), ..Effects::default() }));
+        for is_old in [true, false] {
+            let bytes = postcard::to_stdvec(&results.layout(is_old)).unwrap();
+            assert_eq!(postcard::from_bytes::<Results>(&bytes).unwrap().unanswered, results.unanswered);
         }
     }
 

@@ -191,7 +191,12 @@ fn admit(context: &mut Context, plan: &Plan) -> Result<()> {
         _ if context.running().has_locking_cursor => {
             refuse("writing in a function while a cursor FOR UPDATE is open")
         }
-        _ if caller.may_write() && caller.is_unaudited && matches!(plan.work, Work::Define(_)) => {
+        // In the middle of a statement it is refused in any case.
+        _ if caller.may_write()
+            && caller.is_unaudited
+            && matches!(plan.work, Work::Define(_))
+            && context.running().overlap.is_clear() =>
+        {
             Err(crate::asking::question(crate::asking::Wants::AUDIT))
         }
         _ if caller.may_write() => Ok(()),
