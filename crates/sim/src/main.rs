@@ -27,6 +27,9 @@ struct Args {
     /// What happens to the cluster
     #[arg(long, default_value = "storm", value_parser = story)]
     story: Story,
+    /// Store every table apart from its primary key
+    #[arg(long)]
+    only_heaps: bool,
     #[command(subcommand)]
     command: Option<Command>,
 }
@@ -139,7 +142,10 @@ fn log(filter: EnvFilter) {
 }
 
 fn main() -> ExitCode {
-    let Args { seeds, seed, threads, story, command } = Args::parse();
+    let Args { seeds, seed, threads, story, only_heaps, command } = Args::parse();
+    if only_heaps {
+        sql::make_every_table_a_heap();
+    }
     if let Some(command) = command {
         EnvFilter::try_from_default_env().into_iter().for_each(log);
         let shown = match command {

@@ -50,3 +50,32 @@ async fn the_room_for_what_waits_grows_with_a_lone_copy() {
     ))
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lone_copy_into_a_heap_builds_its_key_last_and_keeps_it_unique() {
+    let lines = lines(60_000);
+    differs(&format!(
+        "CREATE TABLE t (id text PRIMARY KEY, note text); INSERT INTO t VALUES ('old', 'x')\n\
+         SET bucketbound.statement_memory = '32MB'\n\
+         COPY t FROM STDIN \\data {lines}777\tagain|\n\
+         COPY t FROM STDIN \\data {lines}old\tagain|\n\
+         COPY t FROM STDIN \\data {lines}\n\
+         INSERT INTO t VALUES ('31337')\n\
+         SELECT count(*), count(note), min(id), max(id) FROM t"
+    ))
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn vacuum_full_makes_a_heap_of_a_table_of_any_size() {
+    differs(&format!(
+        "CREATE TABLE t (id text PRIMARY KEY); ALTER TABLE t ADD note text\n\
+         SET bucketbound.statement_memory = '32MB'\n\
+         SET statement_timeout = 0\n\
+         COPY t FROM STDIN \\data {}\n\
+         VACUUM FULL\n\
+         SELECT pg_indexes_size('t') < 4000000, count(*), count(DISTINCT note), max(id) FROM t",
+        lines(60_000)
+    ))
+    .await;
+}
