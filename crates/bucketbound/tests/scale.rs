@@ -112,7 +112,7 @@ fn the_books_balance_while_uploads_are_counted() {
 
 #[test]
 fn wide_rows_with_random_keys_keep_their_sums() {
-    let sizes = "--size 6MB --each 2MB --memories 256MiB,1GiB --rates 100,200 --duration 1s";
+    let sizes = "--size 6MB --each 2MB --memories 256MiB,4GiB --rates 100,200 --duration 1s";
     assert_eq!(figures_of(&format!("billing {sizes}")).len(), 1);
 }
 

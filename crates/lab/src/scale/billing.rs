@@ -12,15 +12,19 @@ use super::{
 };
 use crate::{
     bench::pool::Pool,
-    cluster::{Cluster, Metrics},
+    cluster::{Cache, Cluster, Metrics},
     units::{duration, size},
 };
 
 const MOST_P99_MS: f64 = 250.0;
 /// Beyond it a higher rate would only queue.
 const SATURATED_MS: f64 = 2_000.0;
-/// Enough to keep two threads busy, and few enough for their transactions to fit in a small node.
-const LOADERS: usize = 16;
+const LOADERS: usize = 6;
+/// A node that is to have less is loaded with so much, and then started again. Otherwise loading would take most of the run.
+const LOADING_MEMORY: u64 = 4 << 30;
+/// It then has no log to take over.
+const PROMPT_SNAPSHOTS: Duration = Duration::from_secs(3);
+const USUAL_SNAPSHOTS: Duration = Duration::from_secs(150);
 
 #[derive(clap::Args)]
 pub struct Billing {
@@ -71,6 +75,24 @@ async fn totals(cluster: &Cluster) -> Result<[f64; TOTALS.len()]> {
     ])
 }
 
+/// Leaves the node with this `memory`, and with all the data on its disk if that has the room.
+async fn load(cluster: &Cluster, databases: &[Arc<Database>], memory: u64) -> Result<()> {
+    let restart = async |memory: u64, snapshot_after: Duration| {
+        let node = cluster.node(0);
+        node.set_variable("BUCKETBOUND_MEMORY", memory);
+        node.set_variable("BUCKETBOUND_SNAPSHOT_AFTER", format!("{}s", snapshot_after.as_secs()));
+        node.restart(Cache::Kept).await
+    };
+    let is_small = memory < LOADING_MEMORY;
+    restart(memory.max(LOADING_MEMORY), if is_small { PROMPT_SNAPSHOTS } else { USUAL_SNAPSHOTS }).await?;
+    invoices::load(&site::connect(cluster, LOADERS).await?, databases).await?;
+    if is_small {
+        site::await_collection(cluster).await?;
+        restart(memory, USUAL_SNAPSHOTS).await?;
+    }
+    Ok(())
+}
+
 impl Billing {
     pub async fn run(self, site: &Site, findings: &mut Findings) -> Result<()> {
         let mut times = Vec::new();
@@ -85,18 +107,17 @@ impl Billing {
 
     /// Gives the processor time of a transaction at the first rate.
     async fn serve(&self, site: &Site, memory: u64, findings: &mut Findings) -> Result<Option<f64>> {
-        let flags = format!("--memory {memory} --threads {} --http-listen 127.0.0.1:0", self.node_threads);
+        let flags = format!("--threads {} --http-listen 127.0.0.1:0", self.node_threads);
         let cluster = site.cluster(1, &flags).await?;
         let count = self.size.div_ceil(self.each.max(1)).max(1);
         let databases = Vec::from_iter((0..count).map(|number| Database::new(self.each, number)));
-        let few = site::connect(&cluster, LOADERS).await?;
-        invoices::load(&few, &databases).await?;
+        load(&cluster, &databases, memory).await?;
         let name = format!("{} MiB", memory >> 20);
         let time = tokio::select! {
             time = self.climb(&cluster, &databases, &name, findings) => time?,
             Err(error) = site::keep_evicting(cluster.node(0)), if !self.page_cache => return Err(error),
         };
-        invoices::audit(&few, &databases).await.map(|()| time)
+        invoices::audit(&site::connect(&cluster, LOADERS).await?, &databases).await.map(|()| time)
     }
 
     async fn climb(

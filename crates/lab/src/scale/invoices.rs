@@ -22,7 +22,8 @@ use crate::{
 const BYTES_PER_INVOICE: u64 = 1000;
 const MEMO_BYTES: Range<usize> = 250..900;
 const INVOICES_PER_CUSTOMER: i64 = 20;
-const ROWS_PER_TRANSACTION: i64 = 500;
+/// About 6 MB of SQL.
+const ROWS_PER_TRANSACTION: i64 = 8_000;
 const SCHEMA: &str = "
     CREATE TABLE {db}.customers (id UUID PRIMARY KEY, name TEXT NOT NULL, billed BIGINT NOT NULL);
     CREATE TABLE {db}.invoices (
