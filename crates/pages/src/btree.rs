@@ -16,7 +16,7 @@ pub const TABLE_LEAF: u8 = 13;
 /// What an overflow page holds after the number of the next.
 pub const OVERFLOW_BYTES: usize = PAGE_SIZE - 4;
 
-fn start(number: PageNumber) -> usize {
+pub fn start(number: PageNumber) -> usize {
     if number == 1 { HEADER_SIZE } else { 0 }
 }
 
@@ -55,7 +55,7 @@ pub fn is_full_leaf(number: PageNumber, page: &Page) -> bool {
 }
 
 /// Each cell's bytes, and whatever follows them in the page.
-fn cells(number: PageNumber, page: &Page) -> impl Iterator<Item = &[u8]> {
+pub fn cells(number: PageNumber, page: &Page) -> impl Iterator<Item = &[u8]> {
     let header = &page[start(number)..];
     let count = u16::from_be_bytes([header[3], header[4]]);
     let pointers = header[if is_interior(number, page) { 12 } else { 8 }..].as_chunks().0;
@@ -115,7 +115,7 @@ fn root_of_row(mut cell: &[u8]) -> Option<PageNumber> {
 }
 
 /// Gives up on numbers of over five bytes, which no schema row has, and no length.
-fn varint(bytes: &mut &[u8]) -> Option<usize> {
+pub fn varint(bytes: &mut &[u8]) -> Option<usize> {
     let length = bytes.iter().take(5).position(|byte| byte & 0x80 == 0)? + 1;
     Some(bytes.split_off(..length)?.iter().fold(0, |value, byte| value << 7 | usize::from(byte & 0x7f)))
 }
@@ -123,20 +123,6 @@ fn varint(bytes: &mut &[u8]) -> Option<usize> {
 /// The page that the next allocation reads, or 0.
 pub fn first_free_trunk(header: &Header) -> PageNumber {
     number_at(header, spare::FIRST_FREE_TRUNK).expect("within the header")
-}
-
-/// A leaf that can take the place of any child of `parent`. SQLite refuses an empty one, so it has one row of NULL.
-pub fn stand_in(number: PageNumber, parent: &Page) -> Page {
-    let (kind, cell) = match parent[start(number)] {
-        TABLE_INTERIOR => (TABLE_LEAF, [2, 0, 2, 0]),
-        _ => (INDEX_LEAF, [2, 2, 0, 0]),
-    };
-    let (mut page, at) = ([0; PAGE_SIZE], PAGE_SIZE - cell.len());
-    let [high, low] = (at as u16).to_be_bytes();
-    // The kind, no free block, one cell, where the cells begin, no fragments, and the cell's pointer.
-    page[..10].copy_from_slice(&[kind, 0, 0, 0, 1, high, low, 0, high, low]);
-    page[at..].copy_from_slice(&cell);
-    page.into()
 }
 
 #[cfg(test)]

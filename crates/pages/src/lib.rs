@@ -52,6 +52,7 @@ mod rows;
 mod snapshot;
 mod spare;
 mod staging;
+mod stand_in;
 mod standby;
 mod store;
 mod streak;

@@ -453,22 +453,25 @@ impl Attachment {
         }))
     }
 
-    fn miss(&self, number: PageNumber) -> (Miss, Option<Page>) {
+    fn miss(&self, number: PageNumber) -> (Miss, bool) {
         let (version, mut cursor) = (self.current(), Cursor::default());
         self.trail.miss(number, |parent| version.at_hand(parent, &mut cursor).ok().flatten())
     }
 
     /// Dooms the run. Returns a stand-in for the page if the run should go on, to show what else it lacks.
     fn note_miss(&mut self, number: PageNumber) -> Option<Page> {
-        let (miss, stand_in) = self.miss(number);
+        let (miss, is_lookup) = self.miss(number);
         let failure = self.failure.get_or_insert(ReadFailure::Miss(Miss::of(number)));
         let ReadFailure::Miss(first) = failure else { return None };
         if first.page != number && !first.scouted.contains(&number) {
             first.scouted.push(number);
         }
         first.ahead.extend(miss.ahead);
-        let stand_in = stand_in.filter(|_| self.is_scouting && first.scouted.len() < MOST_SCOUTED);
-        stand_in.inspect(|page| self.trail.pass(number, page))
+        if !is_lookup || !self.is_scouting || first.scouted.len() >= MOST_SCOUTED {
+            return None;
+        }
+        let version = self.draft.as_ref().map_or(&*self.image.0, |draft| &draft.version);
+        self.trail.stand_in(number, |page| version.at_hand(page, &mut self.cursor).ok().flatten())
     }
 
     fn read(&mut self, number: PageNumber) -> Result<Page, Refusal> {

@@ -138,7 +138,7 @@ impl Connection {
         }
     }
 
-    /// While `is_scouting`, a lookup that misses gets an all but empty leaf in place of its page, and the run goes on.
+    /// While `is_scouting`, a lookup that misses gets a [stand-in](crate::stand_in) in place of its page, and the run goes on.
     /// It is doomed all the same, but its [`Miss`] then names the pages of its later statements too, and one round trip
     /// fetches them all. The caller must keep nothing that it learns from such a run, and must bound its steps.
     pub fn scout(&self, is_scouting: bool) {

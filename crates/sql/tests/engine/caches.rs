@@ -173,6 +173,45 @@ async fn a_brief_run_finds_all_that_it_lacks_at_once_and_the_stand_ins_leave_no_
 }
 
 #[tokio::test]
+async fn the_rows_behind_an_index_are_fetched_together_whatever_their_keys() {
+    // The integers are far apart, negative too, and take all of their 64 bits.
+    for (key, value) in [("uuid", "md5(n::text)::uuid"), ("bigint", "(n - 600) * 9000000000000000")] {
+        let mut warm = Database::new();
+        warm.run(&format!(
+            "CREATE TABLE t (id {key} PRIMARY KEY, customer int, memo text); CREATE INDEX ON t (customer);
+             INSERT INTO t SELECT {value}, n % 150, repeat(md5(n::text), 20) FROM generate_series(1, 1200) n"
+        ));
+        let (engine, cold) = (Engine::default(), cold_copy(&warm.image, 0).await);
+        let brief = async |text| run_cold(&engine, &cold, text, Some(1_000_000)).await;
+        for text in [
+            "UPDATE t SET customer = customer + 1 WHERE customer = 40; SELECT count(memo) FROM t WHERE customer = 41",
+            "DELETE FROM t WHERE customer IN (7, 90) RETURNING length(memo)",
+            "SELECT count(*) FROM t a JOIN t b ON b.customer = a.customer + 1 WHERE a.customer = 3 AND a.memo < b.memo",
+        ] {
+            assert_eq!(show(&brief(text).await.0), show(&run(&warm.engine, &warm.image, text)), "{text}");
+        }
+        let (_, for_one) = brief("SELECT memo FROM t WHERE customer = 70 LIMIT 1").await;
+        let (_, for_eight) = brief("SELECT memo FROM t WHERE customer = 70").await;
+        assert_eq!(for_eight, for_one, "{key}");
+    }
+}
+
+#[tokio::test]
+async fn a_split_is_not_taken_for_a_scan() {
+    let mut warm = Database::new();
+    warm.run(
+        "CREATE TABLE t (a text, b text); INSERT INTO t SELECT md5(n::text), md5(n || 'b') FROM generate_series(1, 8000) n;
+         CREATE INDEX ON t (a); CREATE INDEX ON t (b)",
+    );
+    let (engine, cold) = (Engine::default(), cold_copy(&warm.image, 64 << 20).await);
+    // An index that has just been built has only full leaves.
+    let (done, fetches) =
+        run_cold(&engine, &cold, "INSERT INTO t VALUES (md5('x'), md5('y'))", Some(1_000_000)).await;
+    let (pages, _) = cold.fetched_so_far();
+    assert!(done.result.is_ok() && fetches <= 2 && pages <= 14, "{pages} pages in {fetches} fetches");
+}
+
+#[tokio::test]
 async fn splitting_an_interior_page_reads_none_of_its_children() {
     let mut warm = Database::new();
     warm.run("CREATE TABLE t (key text PRIMARY KEY); INSERT INTO t SELECT lpad(n::text, 300, '0') FROM generate_series(1, 30000) n");
