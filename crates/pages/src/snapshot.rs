@@ -40,6 +40,8 @@ const MAX_READ_FRAMES: u16 = 128;
 /// While requests are scarce, a miss fetches this many frames, and the disk keeps them.
 const BLOCK_FRAMES: usize = 8;
 const LOOKUP_PAGES: usize = 16;
+/// One caller has no more in the disk's queue, so a lookup waits for about a millisecond behind a snapshot's.
+const QUEUED_RECORDS: usize = 64;
 /// A run that has read this many pages is a scan, and stops marking pages as used.
 const SCAN_PAGES: u32 = 1024;
 
@@ -103,14 +105,20 @@ impl Run {
         usize::from(self.pages[0].0.frame)..usize::from(self.pages[self.pages.len() - 1].0.frame) + 1
     }
 
+    /// Whether its pages are less than half of their frames.
+    fn is_sparse(&self) -> bool {
+        let (read, wanted) =
+            (self.object.range_of(self.frames()), self.pages.iter().map(|(span, _)| span.length));
+        2 * wanted.map(u64::from).sum::<u64>() < read.end - read.start
+    }
+
     /// The same pages in narrow runs, unless they are most of what this one reads. The rest of a frame is
     /// fetched only for the disk's sake, which is no reason to keep anyone waiting.
     fn without_waste(self) -> Vec<Run> {
-        let (object, read) = (self.object, self.object.range_of(self.frames()));
-        let wanted: u64 = self.pages.iter().map(|(span, _)| u64::from(span.length)).sum();
-        if 2 * wanted >= read.end - read.start {
+        if !self.is_sparse() {
             return vec![self];
         }
+        let object = self.object;
         let adjacent = self.pages.chunk_by(|(one, _), (next, _)| one.range().end == next.range().start);
         adjacent.map(|pages| Run { object, pages: pages.to_vec(), is_narrow: true }).collect()
     }
@@ -348,22 +356,72 @@ impl Snapshot {
                 (None, Place::Frame(object, span)) => framed.push((object, span, number)),
             }
         }
-        let mut runs = self.plan(root, framed, urgency)?;
+        if urgency == Urgency::Guess {
+            inline.clear();
+        }
+        let is_read_singly = |run: &Run| {
+            urgency != Urgency::Guess
+                && (run.pages.len() <= LOOKUP_PAGES || run.is_sparse())
+                && self.shelf.store.retain_all_on_disk(&run.object, run.frames())
+        };
+        let (single, whole) = self.plan(root, framed, urgency)?.into_iter().partition(is_read_singly);
+        let (single, whole, inline) = futures::try_join!(
+            self.load_records(root, single, urgency),
+            self.load_runs(whole, urgency),
+            self.load_inline(inline)
+        )?;
+        found.extend(single.into_iter().chain(whole).chain(inline));
+        found.sort_unstable_by_key(|(Key(_, number), _)| *number);
+        Ok(found)
+    }
+
+    /// Reads only their pages' records, from the disk. What that fails to give is loaded like any other run.
+    async fn load_records(
+        &self,
+        root: &Root,
+        runs: Vec<Run>,
+        urgency: Urgency,
+    ) -> Result<Vec<(Key, Page)>, PageError> {
+        let records =
+            runs.iter().flat_map(|run| run.pages.iter().map(|&(span, number)| (run.object, span, number)));
+        let (records, store) = (Vec::from_iter(records), &self.shelf.store);
+        let (mut found, mut lacking) = (Vec::with_capacity(records.len()), Vec::new());
+        for records in records.chunks(QUEUED_RECORDS) {
+            let wanted = records.iter().map(|(object, span, _)| (object.nonce, span.range())).collect();
+            let stored = store.read_records(wanted).await.unwrap_or_else(|| vec![None; records.len()]);
+            let stored = Vec::from_iter(records.iter().copied().zip(stored));
+            let inflate = |((object, _, number), bytes): ((Object, _, _), Option<_>)| {
+                frame::extract(object.nonce, bytes?, number)
+            };
+            let size = records.len() * PAGE_SIZE;
+            let pages = store.compute(size, move || Vec::from_iter(stored.into_iter().map(inflate))).await;
+            for (&(object, span, number), page) in records.iter().zip(pages) {
+                match page {
+                    Some(page) => {
+                        self.shelf.insert_page(Key(object.number, number), page.clone());
+                        found.push((Key(object.number, number), page));
+                    }
+                    None => lacking.push((object.number, span, number)),
+                }
+            }
+        }
+        if !lacking.is_empty() {
+            found.extend(self.load_runs(self.plan(root, lacking, urgency)?, urgency).await?);
+        }
+        Ok(found)
+    }
+
+    async fn load_runs(&self, mut runs: Vec<Run>, urgency: Urgency) -> Result<Vec<(Key, Page)>, PageError> {
         if self.shelf.store.is_rationed() {
             runs = runs.into_iter().flat_map(Run::without_waste).collect();
         }
         if urgency == Urgency::Guess {
             let worthwhile = self.shelf.store.tuning.frame_pages.min(16);
             runs.retain(|run| run.pages.len() >= worthwhile);
-            inline.clear();
         }
         let reads: Vec<_> = runs.into_iter().map(|run| self.load_run(run, urgency)).collect();
         let at_once = if urgency == Urgency::Scattered { SCATTERED_READS } else { PARALLEL_READS };
-        let reads = stream::iter(reads).buffer_unordered(at_once).try_concat();
-        let (framed, inline) = futures::future::try_join(reads, self.load_inline(inline)).await?;
-        found.extend(framed.into_iter().chain(inline));
-        found.sort_unstable_by_key(|(Key(_, number), _)| *number);
-        Ok(found)
+        stream::iter(reads).buffer_unordered(at_once).try_concat().await
     }
 
     async fn load_inline(&self, numbers: Vec<PageNumber>) -> Result<Vec<(Key, Page)>, PageError> {
@@ -415,15 +473,6 @@ impl Snapshot {
         let (frames, Run { object, pages, is_narrow }) = (run.frames(), run);
         let (first, last) = (pages[0].0, pages[pages.len() - 1].0);
         let is_on_disk = self.shelf.store.retain_on_disk(&object, frames.start);
-        if let [(span, number)] = pages[..]
-            && is_on_disk
-            && matches!(urgency, Urgency::Demand | Urgency::Again)
-            && let Some(bytes) = self.shelf.store.read_soon(&object, &span.range()).await
-            && let Some(page) = frame::extract(object.nonce, bytes, number)
-        {
-            self.shelf.insert_page(Key(object.number, number), page.clone());
-            return Ok(vec![(Key(object.number, number), page)]);
-        }
         let is_miss = !is_on_disk && matches!(urgency, Urgency::Demand | Urgency::Again);
         let block = if is_miss { self.read_block(&object, &frames, urgency).await } else { None };
         let stored = match block {

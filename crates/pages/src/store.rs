@@ -19,6 +19,7 @@ use bucket::{
     envelope::{self, Corrupt},
 };
 use bytes::Bytes;
+use futures::FutureExt;
 use host::{Host, Map};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce, oneshot};
@@ -35,7 +36,7 @@ use crate::{
     prefetch::Prefetcher,
 };
 
-/// Threads that may be reading the disk, writing it, and compressing. Each thread keeps megabytes of
+/// Threads that may be reading whole frames from the disk, writing it, and compressing. Each thread keeps megabytes of
 /// half-used heap, so they are few, and apart, so that a scan's work does not delay a lookup's.
 const DISK_READERS: usize = 8;
 const DISK_WRITERS: usize = 2;
@@ -49,7 +50,6 @@ const MOST_COMPACTING: usize = 1 << 30;
 const COPIED_OBJECTS: usize = 32;
 /// Several bucket round trips. A read may wait this long for its turn, and as long again for the disk.
 const DISK_PATIENCE: Duration = Duration::from_millis(300);
-const PROMPT_DISK: Duration = Duration::from_millis(1);
 /// Bytes waiting for the disk are an eighth of the cache, within these. Beyond that, it does without.
 const LEAST_DISK_BACKLOG: usize = 16 << 20;
 const MOST_DISK_BACKLOG: usize = 64 << 20;
@@ -126,6 +126,8 @@ pub(crate) struct Request {
     pub urgency: Urgency,
 }
 
+/// What a read of the disk holds until it ends.
+type Turn = Option<OwnedSemaphorePermit>;
 type Decoded = Result<Arc<dyn Any + Send + Sync>, PageError>;
 /// By nonce and range, and by whether it is a prefetch: nobody may wait for one of those, since it is in no hurry.
 type Flights = Map<(u64, Range<u64>, bool), Arc<SetOnce<Decoded>>>;
@@ -150,7 +152,7 @@ pub struct PageStore {
     disk_backlog: Arc<Semaphore>,
     disk_readers: Arc<Semaphore>,
     /// The turn of the last read that was given up, for as long as that goes on.
-    overdue_read: Mutex<Weak<OwnedSemaphorePermit>>,
+    overdue_read: Mutex<Weak<Turn>>,
     disk_writers: Arc<Semaphore>,
     computers: Arc<Semaphore>,
     /// Bytes that compactions have read and not yet stored again, as permits, and how many there are in all.
@@ -345,19 +347,23 @@ impl PageStore {
 
     /// Reads part of a frame from the disk, if that takes no waiting.
     pub(crate) fn read_at_once(&self, object: &manifest::Object, range: &Range<u64>) -> Option<Bytes> {
-        let bytes = self.disk.as_ref()?.read_at_once(object.nonce, object.bytes.into(), range)?;
+        let bytes = self.disk.as_ref()?.read_at_once(object.nonce, range)?;
         self.count(|totals| totals.disk_reads += 1);
         Some(bytes)
     }
 
-    /// A read that would have had to wait has set the kernel fetching those bytes. To come back for them costs far less than a
-    /// thread does.
-    pub(crate) async fn read_soon(&self, object: &manifest::Object, range: &Range<u64>) -> Option<Bytes> {
-        if let found @ Some(_) = self.read_at_once(object, range) {
-            return found;
+    /// Reads parts of frames from the disk, each named by its object's nonce. It gives none if the disk does not answer.
+    pub(crate) async fn read_records(&self, wanted: Vec<(u64, Range<u64>)>) -> Option<Vec<Option<Bytes>>> {
+        let disk = self.disk.clone().filter(|_| !self.is_disk_overdue())?;
+        let (turn, (done, result)) = (Arc::new(None), oneshot::channel());
+        let reader = Arc::downgrade(&turn);
+        if disk.enqueue(wanted.into_iter(), Box::new(move |found| drop((done.send(found), turn)))) {
+            // This hands it over. It then serves others too, so we do not wait for its end.
+            self.host.offload(move || disk.serve()).now_or_never();
         }
-        self.host.sleep(PROMPT_DISK).await;
-        self.read_at_once(object, range)
+        let found = self.await_disk(reader, async { result.await.ok() }).await?;
+        self.count(|totals| totals.disk_reads += found.iter().flatten().count() as u64);
+        Some(found)
     }
 
     /// Reads the head of a manifest, which is `expected` to be no longer than this.
@@ -405,19 +411,26 @@ impl PageStore {
         self.bucket.for_class(Class::Background)
     }
 
-    /// Gives up on a disk that is slower than the bucket would be, and leaves it alone until that read ends.
+    fn is_disk_overdue(&self) -> bool {
+        self.overdue_read.lock().strong_count() > 0
+    }
+
     /// A read keeps its turn for as long as it hangs, so a dead disk holds only a few threads.
     async fn try_disk<T: Send + 'static>(
         &self,
         read: impl FnOnce() -> Option<T> + Send + 'static,
     ) -> Option<T> {
-        if self.overdue_read.lock().strong_count() > 0 {
+        if self.is_disk_overdue() {
             return None;
         }
         let turn = self.host.timeout(DISK_PATIENCE, self.disk_readers.clone().acquire_owned()).await?;
-        let turn = Arc::new(turn.expect("never closed"));
+        let turn = Arc::new(turn.ok());
         let reader = Arc::downgrade(&turn);
-        let reading = self.host.offload(move || (read(), drop(turn)).0);
+        self.await_disk(reader, self.host.offload(move || (read(), drop(turn)).0)).await
+    }
+
+    /// Gives up on a disk that is slower than the bucket would be, and leaves it alone until that read ends.
+    async fn await_disk<T>(&self, reader: Weak<Turn>, reading: impl Future<Output = Option<T>>) -> Option<T> {
         self.host.timeout(DISK_PATIENCE, reading).await.unwrap_or_else(|| {
             if std::mem::replace(&mut *self.overdue_read.lock(), reader).strong_count() == 0 {
                 tracing::warn!(
@@ -493,7 +506,11 @@ impl PageStore {
 
     /// Whether the disk has this frame. If so, it counts as used.
     pub(crate) fn retain_on_disk(&self, object: &Object, frame: usize) -> bool {
-        self.disk.as_ref().is_some_and(|disk| disk.has(object.nonce, &object.range_of(frame..frame + 1)))
+        self.retain_all_on_disk(object, frame..frame + 1)
+    }
+
+    pub(crate) fn retain_all_on_disk(&self, object: &Object, frames: Range<usize>) -> bool {
+        self.disk.as_ref().is_some_and(|disk| disk.has(object.nonce, &object.range_of(frames)))
     }
 
     pub(crate) fn forget_on_disk(&self, nonce: u64, length: u32) {
@@ -505,7 +522,6 @@ impl PageStore {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
     use stores::{Latency, MemoryStore};
 
     use super::*;

@@ -1,17 +1,21 @@
 //! The disk cache: a file of equal slots, each holding a frame-sized piece of an object.
 //!
 //! ```text
-//! frames:    slot = bytes, checksum: u64          the checksum is seeded with the piece's tag
-//! directory: tag: u64 for each slot               so that a restart reads 0.05% of the cache, not all of it
+//! frames: slot = sector*                each with a checksum that is seeded with the piece's tag
+//! tags:   tag: u64 for each slot        so that a restart reads 0.05% of the cache, not all of it
 //! ```
 //!
-//! A slot is believed only if its checksum holds for the piece that was asked for. Nonces are random and objects
+//! A sector is believed only if its checksum holds for the piece that was asked for. Nonces are random and objects
 //! never change, so nothing else matters: a slot that is torn, being overwritten, left by another cluster or shared
 //! with another process is simply a miss. Hence no syncs, no lock around I/O, and no errors.
 
+mod direct;
+mod records;
+mod sectors;
+
 use std::{
     fs::{self, File},
-    io::{self, IoSliceMut, Read},
+    io::{self, Read},
     ops::Range,
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::Path,
@@ -21,13 +25,15 @@ use std::{
 use bytes::Bytes;
 use host::Map;
 use parking_lot::Mutex;
-use rustix::io::{ReadWriteFlags, preadv2};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use rustix::io::ReadWriteFlags;
 
+use self::{
+    direct::Direct,
+    records::Records,
+    sectors::{Place, SLOT_BYTES},
+};
 use crate::frame::FRAME_BYTES;
 
-const CHECKSUM_BYTES: usize = 8;
-const SLOT_BYTES: usize = CHECKSUM_BYTES + FRAME_BYTES;
 const TAG_BYTES: usize = size_of::<Tag>();
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 
@@ -40,10 +46,12 @@ pub struct Disk {
     /// Set once what an earlier process left has been found. Until then the cache is empty, and stays so.
     files: OnceLock<Files>,
     slots: Mutex<Slots>,
+    records: Records,
 }
 
 struct Files {
     frames: File,
+    direct: Option<Direct>,
     directory: File,
     /// In slots.
     capacity: usize,
@@ -67,10 +75,6 @@ fn tags(nonce: u64, range: &Range<u64>) -> impl Iterator<Item = Tag> {
     (range.start / frame..range.end.div_ceil(frame)).map(move |piece| nonce.wrapping_add(piece))
 }
 
-fn checksum(tag: Tag, piece: &[u8]) -> [u8; CHECKSUM_BYTES] {
-    xxh3_64_with_seed(piece, tag).to_le_bytes()
-}
-
 fn offset(slot: usize) -> u64 {
     (slot * SLOT_BYTES) as u64
 }
@@ -88,7 +92,11 @@ impl Disk {
                 .mode(0o600)
                 .open(folder.join(name))
         };
-        let (frames, directory) = (open("frames")?, open("directory")?);
+        // Release 0.2.0 kept its tags there, for slots of another form. Each would pass for present until it was read.
+        if fs::remove_file(folder.join("directory")).is_ok() {
+            open("tags")?.set_len(0)?;
+        }
+        let (frames, directory) = (open("frames")?, open("tags")?);
         let (length, system) = (frames.metadata()?.len(), rustix::fs::fstatfs(&frames)?);
         let bytes = bytes.unwrap_or((length + system.f_bavail * system.f_bsize as u64) / 2);
         let capacity = (bytes / (SLOT_BYTES + TAG_BYTES) as u64).min(u32::MAX.into()) as usize;
@@ -109,7 +117,8 @@ impl Disk {
         // Files in tmpfs never wait for a device, and refuse the flag.
         let is_in_memory = system.f_type as u64 == TMPFS_MAGIC;
         let without_waiting = if is_in_memory { ReadWriteFlags::empty() } else { ReadWriteFlags::NOWAIT };
-        self.files.get_or_init(|| Files { frames, directory, capacity, without_waiting });
+        let direct = Direct::open(&folder.join("frames")).ok();
+        self.files.get_or_init(|| Files { frames, direct, directory, capacity, without_waiting });
         Ok(())
     }
 
@@ -127,35 +136,32 @@ impl Disk {
         tags(nonce, range).all(|tag| slots.touch(tag).is_some())
     }
 
-    /// Blocks.
-    pub fn read(&self, nonce: u64, range: &Range<u64>) -> Option<Bytes> {
-        let (files, wanted) = (self.files.get()?, (range.end - range.start) as usize);
-        let mut bytes = Vec::with_capacity(wanted + CHECKSUM_BYTES);
-        for tag in tags(nonce, range) {
-            let (slot, start) = (self.slots.lock().touch(tag)?, bytes.len());
-            let end = wanted.min(start + FRAME_BYTES);
-            bytes.resize(end + CHECKSUM_BYTES, 0);
-            let read = files.frames.read_exact_at(&mut bytes[start..], offset(slot));
-            if read.is_err() || bytes[end..] != checksum(tag, &bytes[start..end]) {
-                self.slots.lock().release(tag);
-                return None;
-            }
-            bytes.truncate(end);
-        }
-        Some(bytes.into())
+    /// For a range within one piece. It counts as a use.
+    fn locate(&self, nonce: u64, range: &Range<u64>) -> Option<Place> {
+        let (tag, skipped) = (tags(nonce, range).next()?, range.start as usize % FRAME_BYTES);
+        let part = skipped..skipped + (range.end - range.start) as usize;
+        (part.end <= FRAME_BYTES).then_some(Place { tag, slot: self.slots.lock().touch(tag)?, part })
     }
 
-    /// Reads part of one piece of an object of this `length`. It never blocks, so it finds only what the kernel has in its page cache.
-    pub fn read_at_once(&self, nonce: u64, length: u64, range: &Range<u64>) -> Option<Bytes> {
-        let Files { frames, without_waiting, .. } = self.files.get()?;
-        let (tag, skipped) = (tags(nonce, range).next()?, range.start as usize % FRAME_BYTES);
-        let slot = self.slots.lock().touch(tag)?;
-        let piece = FRAME_BYTES.min(skipped + length.checked_sub(range.start)? as usize);
-        let (mut bytes, end) =
-            (vec![0; piece + CHECKSUM_BYTES], skipped + (range.end - range.start) as usize);
-        let read = preadv2(frames, &mut [IoSliceMut::new(&mut bytes)], offset(slot), *without_waiting);
-        let is_sound = read == Ok(bytes.len()) && bytes[piece..] == checksum(tag, &bytes[..piece]);
-        (is_sound && end <= piece).then(|| Bytes::from(bytes).slice(skipped..end))
+    /// Blocks. A slot that fails is given up.
+    fn read_place(&self, files: &Files, place: &Place) -> Option<Vec<u8>> {
+        let mut stored = vec![0; place.stored_bytes()];
+        let bytes =
+            files.frames.read_exact_at(&mut stored, place.offset()).ok().and_then(|()| place.open(&stored));
+        if bytes.is_none() {
+            self.slots.lock().release(place.tag);
+        }
+        bytes
+    }
+
+    /// Blocks.
+    pub fn read(&self, nonce: u64, range: &Range<u64>) -> Option<Bytes> {
+        let (files, mut bytes) = (self.files.get()?, Vec::with_capacity((range.end - range.start) as usize));
+        for start in range.clone().step_by(FRAME_BYTES) {
+            let place = self.locate(nonce, &(start..range.end.min(start + FRAME_BYTES as u64)))?;
+            bytes.extend(self.read_place(files, &place)?);
+        }
+        Some(bytes.into())
     }
 
     /// Blocks.
@@ -164,9 +170,7 @@ impl Disk {
         let mut stored = Vec::with_capacity(SLOT_BYTES);
         for (tag, piece) in tags(nonce, &(start..start + bytes.len() as u64)).zip(bytes.chunks(FRAME_BYTES)) {
             let Some(slot) = self.slots.lock().claim(tag, files.capacity) else { continue };
-            stored.clear();
-            stored.extend(piece);
-            stored.extend(checksum(tag, piece));
+            sectors::seal(tag, piece, &mut stored);
             let written = files.frames.write_all_at(&stored, offset(slot));
             let listed = written
                 .and_then(|()| files.directory.write_all_at(&tag.to_le_bytes(), (slot * TAG_BYTES) as u64));
@@ -224,23 +228,5 @@ impl Slots {
             }
         }
         self.free.pop().map(|slot| slot as usize)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn part_of_a_damaged_slot_is_a_miss() {
-        let (disk, folder) = (Disk::default(), tempfile::tempdir_in("/dev/shm").unwrap());
-        disk.open(folder.path(), Some(1 << 20)).unwrap();
-        let length = FRAME_BYTES as u64 + 100;
-        disk.write(5, 0, &vec![7; length as usize]);
-        for (slot, range) in [(0, 10..20), (1, length - 90..length - 80)] {
-            assert_eq!(disk.read_at_once(5, length, &range).unwrap()[..], [7; 10]);
-            disk.files.get().unwrap().frames.write_all_at(&[8], offset(slot) + 15).unwrap();
-            assert_eq!(disk.read_at_once(5, length, &range), None);
-        }
     }
 }
