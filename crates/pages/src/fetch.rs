@@ -297,7 +297,13 @@ pub(crate) type Fetch<T> = Mutex<Receiver<T>>;
 
 /// `None` if the fetch is overdue, or the run has been stopped.
 pub(crate) fn wait_for<T>(fetch: &Fetch<T>) -> Option<T> {
+    wait_at_most(fetch, Duration::MAX)
+}
+
+/// The same for work that has no limit of its own.
+pub(crate) fn wait_at_most<T>(fetch: &Fetch<T>, mut patience: Duration) -> Option<T> {
     loop {
+        patience = patience.checked_sub(LOOK_FOR_A_STOP_EVERY)?;
         match fetch.lock().recv_timeout(LOOK_FOR_A_STOP_EVERY) {
             Err(RecvTimeoutError::Timeout) if account::review().is_ok() => {}
             outcome => return outcome.ok(),

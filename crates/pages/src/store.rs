@@ -5,6 +5,7 @@
 
 use std::{
     any::Any,
+    io,
     ops::Range,
     path::PathBuf,
     sync::{
@@ -22,12 +23,14 @@ use bytes::Bytes;
 use futures::FutureExt;
 use host::{Host, Map};
 use parking_lot::Mutex;
+use rustix::io::ReadWriteFlags;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce, oneshot};
 
 use crate::{
     PageError, Stamp, Tuning,
     cache::{self, Memory, Shelf},
     disk::Disk,
+    fetch,
     fork::Lenders,
     frame::FRAME_BYTES,
     manifest::{self, Object},
@@ -50,6 +53,8 @@ const MOST_COMPACTING: usize = 1 << 30;
 const COPIED_OBJECTS: usize = 32;
 /// Several bucket round trips. A read may wait this long for its turn, and as long again for the disk.
 const DISK_PATIENCE: Duration = Duration::from_millis(300);
+/// A sort that is kept from a disk that is merely busy may not fit in memory. But it may hold its database's lock.
+const TEMPORARY_PATIENCE: Duration = Duration::from_secs(3);
 /// Bytes waiting for the disk are an eighth of the cache, within these. Beyond that, it does without.
 const LEAST_DISK_BACKLOG: usize = 16 << 20;
 const MOST_DISK_BACKLOG: usize = 64 << 20;
@@ -153,6 +158,8 @@ pub struct PageStore {
     disk_readers: Arc<Semaphore>,
     /// The turn of the last read that was given up, for as long as that goes on.
     overdue_read: Mutex<Weak<Turn>>,
+    /// The same for work on a temporary file.
+    overdue_temporary: Mutex<Weak<Turn>>,
     disk_writers: Arc<Semaphore>,
     computers: Arc<Semaphore>,
     /// Bytes that compactions have read and not yet stored again, as permits, and how many there are in all.
@@ -190,7 +197,7 @@ impl PageStore {
             memory,
             // With less than a neighbourhood no guess is worth its request, and a large write goes page by page.
             read_ahead: Arc::new(Semaphore::new(read_ahead_pages.max(tuning.neighbourhood_pages as usize))),
-            held: Arc::new(Semaphore::new((2 * read_ahead_pages).max(crate::fetch::MAX_HELD_PAGES))),
+            held: Arc::new(Semaphore::new((2 * read_ahead_pages).max(fetch::MAX_HELD_PAGES))),
             looked_up: Arc::new(Semaphore::new(read_ahead_pages.max(LEAST_LOOKED_UP_PAGES))),
             prefetcher: Prefetcher::new((config.memory_bytes / 4).min(MOST_DISK_BACKLOG / 2)),
             folder,
@@ -200,6 +207,7 @@ impl PageStore {
             )),
             disk_readers: Arc::new(Semaphore::new(DISK_READERS)),
             overdue_read: Mutex::default(),
+            overdue_temporary: Mutex::default(),
             disk_writers: Arc::new(Semaphore::new(DISK_WRITERS)),
             computers: Arc::new(Semaphore::new(COMPUTERS)),
             compacting: (Semaphore::new(compacting), compacting),
@@ -439,6 +447,29 @@ impl PageStore {
             }
             None
         })
+    }
+
+    /// Blocks a run's thread while another works on its temporary file, unless that takes too long or the run is stopped.
+    pub(crate) fn await_temporary<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (turn, (done, outcome)) = (Arc::new(None), std::sync::mpsc::sync_channel(1));
+        let worker = Arc::downgrade(&turn);
+        self.host.offload(move || drop((done.send(work()), turn))).now_or_never();
+        fetch::wait_at_most(&Mutex::new(outcome), TEMPORARY_PATIENCE).unwrap_or_else(|| {
+            *self.overdue_temporary.lock() = worker;
+            Err(io::ErrorKind::TimedOut.into())
+        })
+    }
+
+    pub(crate) fn is_temporary_overdue(&self) -> bool {
+        self.overdue_temporary.lock().strong_count() > 0
+    }
+
+    /// Makes a read in the cache's folder fail if it would have to wait for the device.
+    pub(crate) fn without_waiting(&self) -> ReadWriteFlags {
+        self.disk.as_ref().and_then(|disk| disk.without_waiting()).unwrap_or(ReadWriteFlags::NOWAIT)
     }
 
     pub(crate) async fn download(

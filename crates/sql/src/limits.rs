@@ -89,13 +89,14 @@ pub fn cannot_sort(error: &io::Error) -> SqlError {
             SqlState::CONFIGURATION_LIMIT_EXCEEDED,
             "temporary file size exceeds temp_file_limit",
         ),
-        _ => SqlError::new(SqlState::DISK_FULL, format!("could not use a temporary file: {error}")),
+        // The disk has lost what it was given. Another try keeps in memory whatever it does not take.
+        _ => SqlError::new(SqlState::RETRY, format!("could not use a temporary file: {error}")),
     }
 }
 
 /// Whether a temporary file, in memory or on disk, has failed or has had no room.
 pub fn is_from_sorting(error: &SqlError) -> bool {
-    [SqlState::CONFIGURATION_LIMIT_EXCEEDED, SqlState::DISK_FULL].contains(&error.state)
+    [SqlState::CONFIGURATION_LIMIT_EXCEEDED, SqlState::RETRY].contains(&error.state)
         && error.message.contains("temporary file")
 }
 

@@ -1,5 +1,5 @@
 // Loaded into a node ahead of the C library. While the file that SICK_DISK names exists, reads and writes
-// of the cache's file do as its first letter says: h hangs, and f fails.
+// in the folder named cache do as its first letter says: h hangs, and f fails.
 
 #define _GNU_SOURCE
 #include <errno.h>
@@ -23,7 +23,7 @@ static char sickness(void) {
 static int fails(int descriptor) {
     char link[64], path[4096] = {0};
     snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
-    if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, "/frames")) return 0;
+    if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, "/cache/")) return 0;
     while (sickness() == 'h') usleep(50000);
     if (sickness() != 'f') return 0;
     errno = EIO;

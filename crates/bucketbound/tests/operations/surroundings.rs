@@ -287,6 +287,29 @@ async fn the_cache_disk_hangs_and_fails_and_is_used_again_once_it_is_well() -> R
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn sorts_do_without_a_cache_disk_that_fails_or_hangs() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let [sickness, cache] = ["sickness", "cache"].map(|name| dir.path().join(name));
+    let library = shim("sick_disk", dir.path())?;
+    let cluster = stocked(&dir.path().join("cluster")).await?;
+    let prelude = format!("export LD_PRELOAD='{}' SICK_DISK='{}'", library.display(), sickness.display());
+    let guest =
+        Guest::start(&cluster, &prelude, &["--cache-dir", cache.to_str().unwrap()], Stdio::null()).await?;
+    // Only a database of over 32 MiB sorts an index on the disk.
+    guest
+        .ask("CREATE TABLE m1.t AS SELECT repeat(md5(n::text), 8) AS memo FROM generate_series(1, 140000) n")
+        .await?;
+    let least = guest.ask("SELECT min(memo) FROM m1.t").await?;
+    for trouble in ["fails", "hangs"] {
+        fs::write(&sickness, trouble)?;
+        guest.ask(&format!("CREATE INDEX {trouble} ON m1.t (memo)")).await?;
+        assert_eq!(guest.ask("SELECT min(memo) FROM m1.t").await?, least);
+        guest.ask(&format!("DROP INDEX m1.{trouble}")).await?;
+    }
+    guest.stops_in_good_order().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_cache_disk_hangs_before_the_node_starts() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let (cluster, cache) = (stocked(&dir.path().join("cluster")).await?, dir.path().join("cache"));

@@ -126,6 +126,10 @@ impl Disk {
         offset(self.slots.lock().by_tag.len())
     }
 
+    pub fn without_waiting(&self) -> Option<ReadWriteFlags> {
+        self.files.get().map(|files| files.without_waiting)
+    }
+
     pub fn capacity_bytes(&self) -> Option<u64> {
         self.files.get().map(|files| offset(files.capacity))
     }

@@ -5,7 +5,7 @@
 //! only in bytes that nobody reads. From there they leave memory as any change does, by a snapshot. Only the
 //! run's own commit makes them reachable. If it never comes, the next write cuts the file back to its length.
 
-use std::{cell::RefCell, io, path::PathBuf};
+use std::{cell::RefCell, io, sync::Arc};
 
 use bytes::Bytes;
 
@@ -27,8 +27,8 @@ pub struct Spill {
     commit: Box<dyn FnMut(Image, Bytes) -> Option<Image> + Send + Sync>,
     pub(super) batch_pages: usize,
     free: FreeLeaves,
-    /// Without a folder, sorts stay in memory.
-    pub(super) folder: Option<PathBuf>,
+    /// Unless it has a folder, sorts stay in memory.
+    pub(super) store: Arc<PageStore>,
     /// How much more its sorts may write there.
     disk_bytes: u64,
     /// How much more its spools may, and by what multiple of each commit that grows. `None` if they count as sorts.
@@ -53,7 +53,7 @@ impl PageStore {
     /// For a run on `image`. `commit` is given a descendant and its delta, blocks until that is the shard's tip, and returns
     /// it as the shard has it. With `None` it fails the run.
     pub fn spill(
-        &self,
+        self: &Arc<Self>,
         image: &Image,
         disk_bytes: u64,
         commit: impl FnMut(Image, Bytes) -> Option<Image> + Send + Sync + 'static,
@@ -64,7 +64,7 @@ impl PageStore {
             commit: Box::new(commit),
             batch_pages: self.tuning.object_bytes.div_ceil(PAGE_SIZE),
             free: FreeLeaves { bits, shortfall: 0, next_trunk: btree::first_free_trunk(&image.0.header) },
-            folder: self.folder.clone(),
+            store: self.clone(),
             disk_bytes,
             spool_bytes: None,
             disk_error: None,
