@@ -85,11 +85,13 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [Counting memory where it really goes](memory-budget.md) | current |
 | storage | [A group's snapshots share a pack, until the horizon has passed it](packs.md) | current |
 | storage | [Collecting pages, and testing that it is safe](page-garbage.md) | current |
+| storage | [A miss reads only its page's sectors, in a batch](reading-single-pages.md) | current |
 | storage | [Finding all of a transaction's missing pages in one run](scouting.md) | current |
 | storage | [The layout of a snapshot](snapshot-layout.md) | current |
 | storage | [Which shard gets a snapshot when memory is short](snapshots-under-pressure.md) | current |
 | storage | [Spare root pages, in place of auto-vacuum](spare-root-pages.md) | current |
 | storage | [Snapshots use Zstandard, and successors keep large databases on disk](what-a-transaction-uploads.md) | current |
+| storage | [A wide table with a random key is a heap](wide-tables-are-heaps.md) | current |
 | history | [Checking the past, and asking the whole fleet](checking-the-past.md) | current |
 | history | [Copies that share pages, and backups of one moment](copies-and-backups.md) | current |
 | history | [Reading the past: timestamps, retention, copies and backups](reading-the-past.md) | current |
@@ -337,6 +339,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [A copy lost the manifest that it had pinned](bug-a-copy-lost-its-packed-manifest.md) | fixed |
 | storage | [One damaged database stopped every writer on its node, and could not be dropped](bug-a-damaged-database-stops-the-others.md) | fixed |
 | storage | [A fault made a copy time out](bug-a-fault-made-a-copy-time-out.md) | fixed |
+| storage | [A full cache disk failed sorts, and a hung one stopped writers](bug-a-full-cache-disk-failed-sorts.md) | fixed |
 | storage | [One lost object silently undid commits, though another showed the loss](bug-a-lost-object-gives-old-rows.md) | fixed |
 | storage | [One lost pin let a template delete its copy's pages](bug-a-lost-pin-deleted-a-copys-pages.md) | fixed |
 | storage | [A pack closed just before its last members came](bug-a-pack-closed-before-its-last-member.md) | fixed |

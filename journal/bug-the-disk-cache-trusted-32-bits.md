@@ -8,6 +8,6 @@ Kind: bug. Area: storage. Status: fixed.
 
 **Fix.** That read takes the whole slot, and checks its 64 bits. Scratch files keep 64 as well.
 
-**Cost.** Such a read copies and hashes 16 KiB where it took at most 4, and the kernel caches as much more. We have not measured what that does to data beyond memory. A checksum for each quarter of a slot would take most of it back, and would empty every cache once.
+**Cost.** Such a read copies and hashes 16 KiB where it took at most 4, and the kernel caches as much more. Beyond memory that was most of what was read, so [each sector now has its own checksum](reading-single-pages.md).
 
 **Test.** `part_of_a_damaged_slot_is_a_miss`.

@@ -17,6 +17,21 @@ The stand-in is a leaf with one row of NULL, since SQLite calls an empty one cor
 on to its next miss. The run was doomed at the first, so nothing that it says is believed. It ends at the fifteenth further miss, at the first error, or when
 it turns out to be a scan. Four cold lookups take one fetch, where they took four (`cargo test -p sql --test engine a_brief_run`).
 
+## The rows behind an index
+
+With [heaps](wide-tables-are-heaps.md), most rows are reached through an index. SQLite calls the file corrupt if an entry's row is missing, so the first stand-in for a table's leaf ended the run, and eight cold rows took eight fetches.
+
+| A table's stand-in has | Result |
+|---|---|
+| Every rowid that its parent allows | Not built. Sparse keys would not fit. And an insert with its own key would clash, and a lookup of one would find NULLs that fail its checks, so month-end's scouting would end sooner |
+| **The rowids in the last three index leaves that the run read, if its parent allows them** | Chosen. Eight rows take one fetch, whatever their keys |
+
+A run that missed the neighbour of a page that it had just read was also taken for a scan. But a split reads both neighbours. One insert into two full indexes fetched 96 pages in 5 fetches, and now at most 14 in 2.
+A short run now counts as a scan only after three siblings in a row. Until then it gets a stand-in, and two pages ahead. To guess little in a transaction's first six misses instead would cost every cold scan six round trips, and this costs it one.
+
+In `scale billing --size 2GB --memories 256MiB --rates 400`, the two took fetches in a row from 2.07 to 1.84, disk reads from 3.68 to 3.63, and KB from the device from 108 to 104. That is one run each.
+Only a quarter of its transactions read several rows behind an index.
+
 ## What must not see a stand-in
 
 - **Anything that is kept.** Scouting begins only once SQLite has loaded the schema, and a definition ends a doomed run. Looking at this showed an older hole:

@@ -1,0 +1,47 @@
+# A miss reads only its page's sectors, in a batch
+
+Kind: decision. Area: storage. Status: current.
+
+## The problem
+
+A stored page has about 2 KB. To read one from the disk cache, a run asked the kernel for its whole slot of 16 KB without waiting, since [only the slot had 64 bits of checksum](bug-the-disk-cache-trusted-32-bits.md).
+If that failed, the fetch slept for 1 ms and tried again. If that failed too, or it wanted two pages of a frame, it took a thread. So 3.6 reads took 104 KB from the device.
+
+## What we do
+
+- **Each sector of 512 bytes has its own 64 bits.** That takes 2% more disk, and empties every cache once.
+- **Reads queue, and one thread takes all that wait.** It reads them together and wakes their tasks. Batches grow with the load, and there is no timer but the one that gives up on a disk.
+  A snapshot's scattered pages go the same way, 64 at a time. Dense runs are still read as frames.
+- **They go past the kernel's cache, unless that is of use.** A read in place spares the run a second try, so it must stay where the kernel has the room. We count how those fare. While most fail, only one in 32 is tried.
+
+`scale billing --size 2GB --memories 256MiB --rates 400`, one run each, with development builds on a busy machine. Figures are for one transaction.
+
+| | Fetches in a row | Disk reads | KB from the device |
+|---|---|---|---|
+| [Heaps](wide-tables-are-heaps.md) and [stand-ins](scouting.md#the-rows-behind-an-index) | 1.84 | 3.63 | 104 |
+| And this | 2.05 | 3.21 | 11.6 |
+
+There are more fetches, probably since a page no longer comes along by chance in the slot of another.
+
+## Options
+
+Processor time in µs for each read of 2,560 bytes from a virtual disk, in two runs of a small C program:
+
+| Reads at once | `posix_fadvise`, then `pread`, with the eviction | Native asynchronous I/O, direct | io_uring, direct |
+|---|---|---|---|
+| 1 | 31, 49 | 26, 27 | 27, 26 |
+| 4 | 17, 17 | 11, 16 | 10, 17 |
+| 16 | 13, 13 | 5.8, 7.5 | 6.1, 7.3 |
+
+- **io_uring** was built first, and the first table was measured with it. The default seccomp profile of containers refuses it, and our own Helm chart has that profile. The older interface costs the same, and needs no library.
+  The commits are "Read only a page's own sectors from the disk, in batches" and "Read directly by native asynchronous I/O, and not io_uring".
+- **The first column** is what remains where direct reads are refused, as a whole or one by one. It reads blocks of 4 KB.
+- **Submitting from the task's own thread** would save two changes of thread. But submitting can wait for the file system, and a hung disk would then stop the node.
+- **Asking the kernel what it has,** by `mincore` or `cachestat`, would need no counting. But nothing would refill its cache after a reboot, and service managers' filters may kill a process for those calls.
+- **Keeping the slot's form, with the sectors' checksums elsewhere,** would take two reads.
+
+## A hung disk
+
+It holds the one thread. A fetch waits 300 ms, and then all go to the bucket until that read ends, as they did for frames.
+
+**Tests.** Those in `pages/src/disk/`, `the_disk_saves_gets_and_whatever_happens_to_it_costs_only_gets` and `the_cache_disk_hangs_and_fails_and_is_used_again_once_it_is_well`. No test hangs a direct read itself, which would take a device that hangs.
