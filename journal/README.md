@@ -218,7 +218,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
 | sql | [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md) | open |
 | sql | [Two merchants' oids can overlap](bug-small-differences-that-give-no-error.md) | open |
-| sql | [The catalogs and grants are wrong in some details](bug-the-catalogs-and-grants-are-wrong-in-details.md) | open |
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
 | sessions | [A vanished client kept its locks for a quarter of an hour](bug-a-vanished-client-kept-its-locks.md) | open |
 | sessions | [An advisory key cannot be taken in both ways](bug-an-advisory-key-is-taken-in-two-ways.md) | open |
@@ -507,6 +506,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [Functions were called too often, and triggers' writes went unnoticed](bug-stored-code-met-its-own-statement.md) | fixed |
 | sql | [Text was compared under another type's collation](bug-text-was-compared-as-another-type.md) | fixed |
 | sql | [The binder took a client's strings for its own SQL](bug-the-binder-took-strings-for-sql.md) | fixed |
+| sql | [The catalogs and grants were wrong in some details](bug-the-catalogs-and-grants-are-wrong-in-details.md) | fixed |
 | sql | [The change feed sent an upsert's rows twice](bug-the-feed-sent-an-upsert-twice.md) | fixed |
 | sql | [The oid of a type was looked up in another merchant's catalog](bug-the-oid-of-a-type-was-read-in-another-merchant.md) | fixed |
 | sql | [Without its qualifier, a statement was another one](bug-the-scanner-rewrote-statements.md) | fixed |

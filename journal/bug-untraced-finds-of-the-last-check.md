@@ -8,7 +8,6 @@ Independent tests of bf7107f3 and of the fixes after it, run by models, saw thes
 |---|---|
 Independent tests of bf7107f3 and of the fixes after it, run by models, saw these. Most were seen once. No fix has been tried, and none has a test.
 
-| `information_schema.columns` named columns that the role had no grant on | |
 | A lost segment that held `pg_access` stopped every `DROP DATABASE` | |
 | `backup --shallow` left a record that had been cut short, and `verify` then failed | Only a full run mends records |
 | `import` refused an index whose function relies on the search path | |

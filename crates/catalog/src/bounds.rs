@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use values::Result;
 
-use crate::Id;
+use crate::{Id, format};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Partitioning {
@@ -15,6 +15,13 @@ pub struct Partitioning {
     pub inherited: Vec<(Id, Id)>,
     /// Its indexes that were made ON ONLY it, until each partition's has been attached.
     pub incomplete: Vec<Id>,
+    /// Its keys that it had before they came to stand for its parent's, and the copies of a former parent's that it has kept.
+    /// `pg_constraint.connoinherit` goes by how a key was made.
+    #[serde(
+        deserialize_with = "format::since::<8, _, _>",
+        skip_serializing_if = "format::is_before::<8, _>"
+    )]
+    pub reattached: Vec<Id>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

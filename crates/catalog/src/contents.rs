@@ -372,7 +372,11 @@ impl Catalog {
     /// The oldest that holds all of it. So it follows from the contents alone, and the last release reads all that it could
     /// have defined itself.
     fn format(&self) -> u8 {
-        if self.tables.iter().any(|table| table.is_heap) { 8 } else { format::OLDEST_WRITTEN }
+        if self.tables.iter().any(|table| !table.partitioning.reattached.is_empty() || table.is_heap) {
+            8
+        } else {
+            format::OLDEST_WRITTEN
+        }
     }
 
     pub fn encode(&self) -> Vec<u8> {

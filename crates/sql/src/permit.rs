@@ -125,6 +125,7 @@ impl Demands {
             && self.row_rules.is_empty()
             && !self.shows_rights
             && !self.writes_ledger
+            && self.closed_catalogs.is_empty()
             && self.needs.iter().all(|need| need.through.is_none())
     }
 }
@@ -145,6 +146,17 @@ pub fn check(connection: &Connection, demands: &Demands, writes: bool) -> Result
         return Err(denied(&context.catalog, if need.takes_owner { NOT_OWNER } else { DENIED }, need.object));
     }
     context.check_not_revoked(&demands.needs)?;
+    for &(table, view) in &demands.closed_catalogs {
+        view.iter().try_for_each(|&view| context.check_lender(view))?;
+        if !authority.through(view).actor.is_superuser() {
+            fail!(
+                INSUFFICIENT_PRIVILEGE,
+                "{DENIED} {} {}",
+                if table.is_view { "view" } else { "table" },
+                table.name
+            );
+        }
+    }
     if demands.writes_ledger && !ledger(&context.catalog).is_some_and(|it| context.may_change_ledger(it.id)) {
         return Err(ledger_denied());
     }

@@ -14,7 +14,6 @@ mod known;
 mod loads;
 mod locking;
 mod names;
-mod open_bugs;
 mod pair;
 mod partitions;
 mod pool;

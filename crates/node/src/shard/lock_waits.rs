@@ -83,7 +83,9 @@ impl LockWaits {
         gives_way: bool,
     ) -> Result<Result<(), SqlError>, Refusal> {
         let lock = match wanted.target {
-            Target::Table(table) => ListedLock::Table(shard.id.0.clone(), table, wanted.mode),
+            Target::Table(table) => {
+                ListedLock::Table(shard.id.0.clone(), table, holder.shown_mode(table, wanted.mode))
+            }
             Target::Row(_) | Target::Busy(_) => ListedLock::Rows,
         };
         let (patience, timeout) = (patience_for(part, wanted), timeout_of(part));

@@ -59,6 +59,8 @@ pub struct Pin {
     /// Its version was rebuilt from history, so nothing keeps its pages beyond the retention.
     pub is_rebuilt: bool,
     pub used_at: Instant,
+    /// We were still the owner then, or will have found that out before the pin gives any rows.
+    pub confirmed_at: Instant,
     pub reader: Arc<Reader>,
     claim: Option<Claim>,
     _keeps_open: Arc<()>,
@@ -141,6 +143,7 @@ impl Pins {
             basis,
             is_rebuilt: false,
             used_at,
+            confirmed_at: used_at,
             reader,
             claim,
             _keeps_open: shard.pins.clone(),

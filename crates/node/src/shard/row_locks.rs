@@ -126,6 +126,10 @@ struct State {
 }
 
 impl State {
+    fn has_asked(&self, transaction: Token, target: Target) -> bool {
+        self.queues.get(&target).into_iter().flatten().any(|it| it.by.transaction == transaction)
+    }
+
     fn release(&mut self, transaction: Token, steps: Range<usize>, is_kept: impl Fn(Target, usize) -> bool) {
         let Some((_, asked)) = self.holders.get_mut(&transaction) else { return };
         let first = asked.partition_point(|&(_, step)| step < steps.start);
@@ -399,7 +403,9 @@ impl Holder {
             for &Entry { by, mode, .. } in
                 own.filter(|it| it.waiter.is_none() && processes.contains(&it.by.process))
             {
-                listed.insert((by.process, ListedLock::Table(database.clone(), table, mode)));
+                let shown = mode.shown(table, |label| state.has_asked(self.transaction, label)).into_iter();
+                listed
+                    .extend(shown.map(|mode| (by.process, ListedLock::Table(database.clone(), table, mode))));
                 listed.extend(
                     matches!(mode, Mode::RowShare | Mode::RowExclusive)
                         .then_some((by.process, ListedLock::Rows)),
@@ -407,6 +413,12 @@ impl Holder {
             }
         }
         listed
+    }
+
+    /// The mode in which `pg_locks` shows that it waits for a table.
+    pub fn shown_mode(&self, table: u32, mode: Mode) -> Mode {
+        let state = self.locks.state.lock();
+        mode.shown(table, |label| state.has_asked(self.transaction, label)).pop().unwrap_or(mode)
     }
 
     pub fn is_broken(&self) -> bool {

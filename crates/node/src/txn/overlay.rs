@@ -140,6 +140,9 @@ impl Overlays {
                 None if needs_tip || has_moved => on(shard.tip(self.host.now())?),
                 None => on(self.joint_snapshots.version_in_effect(shard).await?),
             };
+            if !is_new && rights::may_be_bound(part) {
+                self.health.unless_canceled(cancel, pin!(self.confirm_if_due(&mut pin))).await?;
+            }
             pin.locks = locks.take();
             if pin.watch.is_none() && part.keeps_locks(Goal::Pin) {
                 pin.watch =

@@ -84,7 +84,7 @@ pub async fn storm_with_indexes(cluster: &Cluster) -> Step {
 }
 
 /// For what does no harm if it is sent twice. Returns the first field of every row.
-async fn insist(cluster: &Cluster, sql: &str) -> Step<String> {
+pub async fn insist(cluster: &Cluster, sql: &str) -> Step<String> {
     let ask = async {
         loop {
             let node = cluster.dice.within(cluster.machines());

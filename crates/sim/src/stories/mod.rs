@@ -47,6 +47,7 @@ mod pins;
 mod reach;
 mod reads;
 mod reruns;
+mod revokes;
 mod rewinds;
 mod row_locks;
 mod sealing;
@@ -422,6 +423,8 @@ pub const STORIES: &[Story] = &stories![
     row_locks::code_that_locks_first_needs_no_retry in trio_of_owners,
     row_locks::storm_with_locks in |_| {},
     row_locks::a_lost_lock_makes_no_deadlock in trio_of_owners,
+    revokes::storm_with_revokes in indexes::prepare,
+    revokes::a_right_is_revoked_while_its_owner_sleeps in gray::prepare,
     indexes::storm_with_indexes in indexes::prepare,
     indexes::storm_with_indexes_on_disk in indexes::prepare_disks,
     cursors::storm_with_cursors in cursors::prepare,

@@ -163,7 +163,7 @@ impl Binder<'_> {
             _ if value.ty == ty => Ok(value),
             _ if value.ty == Type::Unknown => self.decide(value, ty),
             Some(Alias::Expanded { .. }) => refuse("a row as a value"),
-            Some(Alias::FromZero) if ty.category() == Category::String => {
+            Some(Alias::FromZero | Alias::OidsFromZero(_)) if ty.category() == Category::String => {
                 refuse("the text of an array that counts from 0")
             }
             Some(alias) if alias.oid().is_some() && value.ty.is_array() => {
@@ -327,7 +327,7 @@ impl Binder<'_> {
     pub(super) fn spell_aliases(&mut self, values: Vec<Typed>, result: Type) -> Result<Vec<Typed>> {
         let spell = |value: Typed| match result {
             Type::Text | Type::Json | Type::Jsonb
-                if value.alias.is_some_and(|alias| !alias.counts_from_zero()) =>
+                if value.alias.is_some_and(|alias| alias.of_part().is_some()) =>
             {
                 let ty = if value.ty.is_array() { Type::Array(&Type::Text) } else { Type::Text };
                 self.coerce(value, ty, Coercion::Explicit)
@@ -355,7 +355,7 @@ impl Binder<'_> {
         } else if Alias::named(name.trim_end_matches("[]")).is_some() {
             return Ok(None);
         }
-        let declared @ Declared { ty, .. } = self.type_of_cast(data_type)?;
+        let (declared @ Declared { ty, .. }, None) = self.type_of_cast(data_type)? else { return Ok(None) };
         let row = match ty {
             Type::Text | Type::Varchar => self.row_as_text(expr)?,
             _ => self.row_for(expr, ty, Coercion::Explicit)?,
@@ -391,28 +391,37 @@ impl Binder<'_> {
         } else if let Some(alias) = name.strip_suffix("[]").and_then(Alias::named) {
             return self.cast_to_aliases(value, alias);
         }
-        let declared = self.type_of_cast(data_type)?;
+        let (declared, check) = self.type_of_cast(data_type)?;
         let alias = value
             .alias
             .filter(|alias| alias.counts_from_zero() && declared.ty.is_array())
             .and(Some(Alias::FromZero));
-        Ok(Typed { alias, ..self.conform(value, declared, Coercion::Explicit)? })
+        let value = Typed { alias, ..self.conform(value, declared, Coercion::Explicit)? };
+        match check {
+            Some(check) => Ok(Typed { typmod: value.typmod, ..self.builtin(check, vec![value])? }),
+            None => Ok(value),
+        }
     }
 
-    /// A query may cast to the domains of `information_schema` as to their base types, which is all that a client is told of.
-    fn type_of_cast(&mut self, data_type: &DataType) -> Result<Declared> {
+    /// A query may cast to the domains of `information_schema`. Gives the base type, which is all that a client is told of, and
+    /// the builtin that checks a value.
+    fn type_of_cast(&mut self, data_type: &DataType) -> Result<(Declared, Option<&'static str>)> {
         if let (DataType::Custom(name, _), None) = (data_type, self.stored)
             && let Ok((Some(schema), name)) = syntax::qualified(name)
             && schema == "information_schema"
         {
             match &*name {
-                "sql_identifier" => return Ok(Declared::plain(Type::Name)),
-                "character_data" | "yes_or_no" => return Ok(Declared::plain(Type::Varchar)),
-                "cardinal_number" => return Ok(Declared::plain(Type::Int4)),
+                "sql_identifier" => return Ok((Declared::plain(Type::Name), None)),
+                "character_data" => return Ok((Declared::plain(Type::Varchar), None)),
+                "yes_or_no" => {
+                    let typmod = Type::Varchar.typmod(&[3])?;
+                    return Ok((Declared { typmod, ..Declared::plain(Type::Varchar) }, Some("pg_yes_or_no")));
+                }
+                "cardinal_number" => return Ok((Declared::plain(Type::Int4), Some("pg_cardinal_number"))),
                 _ => {}
             }
         }
-        self.data_type(data_type)
+        Ok((self.data_type(data_type)?, None))
     }
 
     /// The id of the relation that a constant names, if that is known to the plan.

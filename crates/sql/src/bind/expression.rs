@@ -484,7 +484,7 @@ impl Binder<'_> {
                 Ok(value)
             }
         };
-        let alias = array.alias.filter(|_| !from_zero);
+        let alias = array.alias.and_then(Alias::of_part);
         let (name, arguments) = match subscript {
             Subscript::Index { index } => ("subscript", vec![array, position(Some(index), 1)?]),
             Subscript::Slice { lower_bound, upper_bound, stride: None } => (

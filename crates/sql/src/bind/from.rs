@@ -394,6 +394,10 @@ impl Binder<'_> {
             if !table.is_readable() && !self.is_stored_text() {
                 return refuse(format_args!("the system table {name}"));
             }
+            // All but one of that table's columns are open.
+            if table.is_closed() && table.name != "pg_subscription" {
+                self.demands.closed_catalogs.push((table, self.through));
+            }
             let handles = self.system_handles(table)?;
             let mut source = self.shelved(&handles, fields(&table.columns), false);
             self.compute_columns(table, &mut source.fields)?;
@@ -866,7 +870,7 @@ impl Binder<'_> {
         let results = calls.iter().zip(columns).map(|((function, arguments), &column)| {
             let alias = arguments
                 .first()
-                .and_then(|first| first.alias)
+                .and_then(|first| first.alias?.of_part())
                 .filter(|alias| function.result == Type::Oid && alias.oid().is_some());
             Field::new(column, Typed { alias, ..Typed::new(String::new(), function.result) })
         });

@@ -462,7 +462,7 @@ impl Binder<'_> {
         calls.extend((at == calls.len()).then_some(call));
         let alias = arguments
             .first()
-            .and_then(|array| array.alias)
+            .and_then(|array| array.alias?.of_part())
             .filter(|alias| function.result == Type::Oid && alias.oid().is_some());
         Ok(Typed { alias, ..Typed::new(format!("{}({source}.value, {at})", names::CELL), function.result) })
     }

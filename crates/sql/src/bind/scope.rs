@@ -507,6 +507,7 @@ impl Binder<'_> {
     }
 
     fn refer_by(&mut self, written: &[Ident], level: usize, field: Field) -> Result<Typed> {
+        super::system::check_is_known(&field)?;
         if self.is_outline {
             self.mentions.extend(written.last().map(|name| name.span).zip(field.origin));
         }

@@ -359,6 +359,7 @@ impl Binder<'_> {
     fn source_of(&self, item: &Item, value: &Typed) -> Option<(Id, i16)> {
         match item {
             Item::Starred(_, field) => return field.source,
+            Item::Written(Expr::Nested(inner)) => return self.source_of(&Item::Written(inner), value),
             Item::Written(Expr::Function(_) | Expr::Collate { .. } | Expr::UnaryOp { .. }) => return None,
             Item::Written(_) | Item::Key(_) | Item::Part(..) => {}
         }

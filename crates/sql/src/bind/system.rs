@@ -1,6 +1,6 @@
 //! The catalogs' tables, and those of their functions that are more than a call of a builtin.
 
-use values::{Category, Coercion, Result, Type, Volatility};
+use values::{Category, Coercion, Result, SqlError, Type, Volatility};
 
 use super::{Binder, Field, Typed, string};
 use crate::{
@@ -8,6 +8,8 @@ use crate::{
     syntax::refuse,
     system::{Alias, HIDDEN_SESSIONS, SystemColumn, SystemTable},
 };
+
+const PG_CLASS: catalog::Id = 1259;
 
 /// Each function that asks about a right, the kind of object that it takes, and how that is named.
 const PRIVILEGES: [(&str, &str, Option<Alias>); 9] = [
@@ -138,6 +140,7 @@ impl Binder<'_> {
 
     /// To an array of `regclass` or its kin.
     pub(super) fn cast_to_aliases(&mut self, value: Typed, alias: Alias) -> Result<Typed> {
+        let is_from_zero = value.alias.is_some_and(Alias::counts_from_zero);
         let oids = match value.ty.element().unwrap_or(value.ty).category() {
             Category::String | Category::Unknown => {
                 let names = self.coerce(value, Type::Array(&Type::Text), Coercion::Explicit)?;
@@ -145,7 +148,7 @@ impl Binder<'_> {
             }
             _ => self.coerce(Typed { alias: None, ..value }, Type::Array(&Type::Oid), Coercion::Explicit)?,
         };
-        Ok(Typed { alias: Some(alias), ..oids })
+        Ok(Typed { alias: Some(if is_from_zero { alias.counted_from_zero() } else { alias }), ..oids })
     }
 
     /// From an array of `regclass` or its kin, to an array of their names.
@@ -249,15 +252,31 @@ impl Binder<'_> {
     }
 }
 
+fn system_column(field: &Field) -> Option<&'static SystemColumn> {
+    let (oid, number) = field.source?;
+    let mut tables = [false, true].into_iter().flat_map(crate::system::all_of_kind);
+    tables.find(|table| table.oid == oid)?.columns.get(usize::try_from(number - 1).ok()?)
+}
+
 /// Whether a condition on this column of a view could pick out a schema, by its name or by the oid of something in it.
 pub fn may_tell_schema(field: &Field) -> bool {
-    let column = field.source.and_then(|(oid, number)| {
-        let mut tables = [false, true].into_iter().flat_map(crate::system::all_of_kind);
-        tables.find(|table| table.oid == oid)?.columns.get(usize::try_from(number - 1).ok()?)
-    });
+    let column = system_column(field);
     let is_other_name = |name: &str| {
         !crate::scan::is_column_of_schemas(name)
             && (field.value.ty == Type::Name || name.starts_with("is_") || name.ends_with("_type"))
     };
     !column.is_some_and(|it| matches!(it.ty, Type::Bool | Type::Int2 | Type::Char) || is_other_name(it.name))
+}
+
+/// For a column that is read by its name. Tools read `relfilenode` to learn whether a table has been rewritten.
+pub fn check_is_known(field: &Field) -> Result<()> {
+    if field.source.is_some_and(|(table, _)| table == PG_CLASS)
+        && system_column(field).is_some_and(|it| it.name == "relfilenode")
+    {
+        return Err(SqlError::unsupported(
+            "pg_class.relfilenode",
+            "A relation has no file of its own. Use its oid.",
+        ));
+    }
+    Ok(())
 }

@@ -225,7 +225,7 @@ impl Definer<'_> {
             self.check_not_in_use(child.id, "TRUNCATE")?;
             tables.push(child.id);
         }
-        tables.iter().for_each(|&id| self.runner.connection.context().locks.note_replacement(id));
+        tables.iter().for_each(|&id| self.runner.connection.context().locks.note_truncation(id));
         let fire = |moment| {
             tables.iter().try_for_each(|&id| {
                 crate::run::fire_truncation(self.runner.connection, self.catalog.table(id), moment)

@@ -1,6 +1,6 @@
 //! GRANT and REVOKE inside a database, on the objects of today and on those to come.
 
-use catalog::{Id, Relation};
+use catalog::{Id, Name, Relation};
 use values::{Result, SqlError, SqlState, fail};
 
 use super::{
@@ -25,6 +25,10 @@ fn among(named: Option<Allowed>, possible: Allowed) -> Result<Allowed> {
         )),
         None => Ok(named.unwrap_or(possible)),
     }
+}
+
+fn no_columns() -> SqlError {
+    SqlError::new(SqlState::INVALID_GRANT, "column privileges are only valid for relations")
 }
 
 impl Definer<'_> {
@@ -125,12 +129,74 @@ impl Definer<'_> {
                     );
                 }
             }
-            GrantedOn::Future { .. } => {}
+            GrantedOn::Future { .. }
+            | GrantedOn::Types(..)
+            | GrantedOn::Languages(_)
+            | GrantedOn::Tablespaces(_) => {}
         }
         Ok(all)
     }
 
+    /// For a grant on what everyone may use: checks its names, and gives the one privilege that there is on such things.
+    fn check_open_objects(&self, on: &GrantedOn) -> Result<Option<Allowed>> {
+        match on {
+            GrantedOn::Types(names, are_domains) => {
+                names.iter().try_for_each(|name| self.check_granted_type(name, *are_domains))?
+            }
+            GrantedOn::Languages(names) => {
+                match names.iter().find(|it| !["sql", "plpgsql"].contains(&it.as_str())) {
+                    Some(name) if ["c", "internal"].contains(&name.as_str()) => {
+                        fail!(WRONG_OBJECT_TYPE, "language \"{name}\" is not trusted")
+                    }
+                    Some(name) => fail!(UNDEFINED_OBJECT, "language \"{name}\" does not exist"),
+                    None => {}
+                }
+            }
+            GrantedOn::Tablespaces(names) => {
+                match names.iter().find(|it| !["pg_default", "pg_global"].contains(&it.as_str())) {
+                    Some(name) => fail!(UNDEFINED_OBJECT, "tablespace \"{name}\" does not exist"),
+                    None => return Ok(Some(Allowed::CREATE)),
+                }
+            }
+            _ => return Ok(None),
+        }
+        Ok(Some(Allowed::USAGE))
+    }
+
+    fn check_granted_type(&self, name: &Name, is_domain: bool) -> Result<()> {
+        let own = |name: &Name| self.catalog.find_type(name, &self.path).map(|it| it.kind());
+        let of_rows =
+            |name: &Name| self.find(name).filter(|it| matches!(it, Relation::Table(_) | Relation::View(_)));
+        let is_systems = |name: &Name| {
+            name.schema.as_deref().is_none_or(crate::naming::is_system_schema)
+                && crate::system::type_named(&name.name).is_some()
+        };
+        let exists = |name: &Name| own(name).is_some() || of_rows(name).is_some() || is_systems(name);
+        let element =
+            name.name.strip_prefix('_').map(|it| Name { schema: name.schema.clone(), name: it.into() });
+        if own(name).is_none() && of_rows(name).is_none() && element.is_some_and(|it| exists(&it)) {
+            return Err(SqlError::new(SqlState::INVALID_GRANT, "cannot set privileges of array types"));
+        } else if !exists(name) {
+            name.schema.iter().try_for_each(|schema| self.catalog.schema(schema).map(drop))?;
+            fail!(UNDEFINED_OBJECT, "type \"{}\" does not exist", name.name);
+        } else if is_domain && own(name) != Some(Object::Domain) {
+            fail!(WRONG_OBJECT_TYPE, "\"{}\" is not a domain", name.name);
+        }
+        Ok(())
+    }
+
     pub(super) fn grant(&mut self, grant: &Grant) -> Result<()> {
+        if let Some(possible) = self.check_open_objects(&grant.on)? {
+            if !grant.is_granted {
+                return refuse("revoking the use of a type, a language or a tablespace");
+            }
+            let named = self.without_strangers(&grant.roles)?;
+            self.grantees(&named, true)?;
+            return grant.privileges.iter().try_for_each(|(named, columns)| match columns.is_empty() {
+                true => among(*named, possible).map(drop),
+                false => Err(no_columns()),
+            });
+        }
         let objects = self.granted_objects(&grant.on, grant.is_granted)?;
         let named = self.without_needless_strangers(grant, &objects)?;
         let roles = self.grantees(&named, grant.is_granted)?;
@@ -192,14 +258,20 @@ impl Definer<'_> {
                     .any(|it| it.0 == EVERYONE && it.1.contains(Allowed::USAGE))
         };
         let is_needless = grant.is_granted
-            && !self.actor.is_superuser()
             && grant.privileges.iter().all(|it| it.0 == Some(Allowed::USAGE))
             && !objects.is_empty()
             && objects.iter().all(is_open);
+        if is_needless { self.without_strangers(&grant.roles) } else { Ok(grant.roles.clone()) }
+    }
+
+    /// Only a superuser can tell that a role does not exist.
+    fn without_strangers(&mut self, roles: &[RoleName]) -> Result<Vec<RoleName>> {
         let mut known = Vec::new();
-        for role in &grant.roles {
+        for role in roles {
             match role {
-                RoleName::Named(name) if is_needless && name != PUBLIC && self.find_role(role)?.is_none() => {
+                RoleName::Named(name)
+                    if !self.actor.is_superuser() && name != PUBLIC && self.find_role(role)?.is_none() =>
+                {
                     let message = format!(
                         "role \"{name}\" is not known in this database, so nothing was granted to it"
                     );
@@ -244,9 +316,7 @@ impl Definer<'_> {
         let position = |name: &String| match self.catalog.find_id(object) {
             Some(Relation::Table(table)) => table.position(name),
             Some(Relation::View(own)) => view::position(own, name),
-            _ => {
-                Err(SqlError::new(SqlState::INVALID_GRANT, "column privileges are only valid for relations"))
-            }
+            _ => Err(no_columns()),
         };
         names.iter().map(|name| Ok(position(name)? as u16 + 1)).collect()
     }

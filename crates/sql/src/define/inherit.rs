@@ -159,6 +159,27 @@ impl Definer<'_> {
         inherited.extend((!inherited.contains(&(own, original))).then_some((own, original)));
     }
 
+    /// Links an index or a foreign key that the table has already.
+    fn adopt_key(&mut self, id: Id, own: Id, original: Id) {
+        if self.catalog.table(id).original_of(own).is_none() {
+            self.note_reattached(id, own);
+        }
+        self.link(id, own, original);
+    }
+
+    /// For a key that is being attached or detached. One that has been both is as it was made.
+    pub(super) fn note_reattached(&mut self, id: Id, key: Id) {
+        let table = self.catalog.table_mut(id);
+        let is_key = table.indexes.iter().any(|it| it.id == key && it.is_constraint())
+            || table.foreign_keys.iter().any(|it| it.id == key);
+        let reattached = &mut table.partitioning.reattached;
+        if reattached.contains(&key) {
+            reattached.retain(|&it| it != key);
+        } else if is_key && pages::active_format() >= 14 {
+            reattached.push(key);
+        }
+    }
+
     fn disinherit(&mut self, id: Id, own: Id) -> Result<()> {
         let table = self.catalog.table_mut(id);
         table.partitioning.inherited.retain(|(it, _)| *it != own);
@@ -211,7 +232,7 @@ impl Definer<'_> {
                 && (takes_incomplete || !table.partitioning.incomplete.contains(&own.id))
         };
         if let Some(own) = table.indexes.iter().find(|own| is_free(own) && is_like(own, original)) {
-            self.link(id, own.id, original.id);
+            self.adopt_key(id, own.id, original.id);
             return Ok(());
         }
         let mut copy = Index { id: self.catalog.new_id(), ..original.clone() };
@@ -240,7 +261,7 @@ impl Definer<'_> {
             for key in self.catalog.table_mut(id).foreign_keys.iter_mut().filter(|key| key.id == own) {
                 (key.deferrable, key.deferred) = (original.deferrable, original.deferred);
             }
-            self.link(id, own, original.id);
+            self.adopt_key(id, own, original.id);
             return Ok(());
         }
         let name = match table.has_constraint(&original.name) {
@@ -303,7 +324,7 @@ impl Definer<'_> {
             );
         }
         let mut next = Some((parent.id, original.id));
-        self.link(table.id, own.id, original.id);
+        self.adopt_key(table.id, own.id, original.id);
         // That may complete the index, and so its own parent's.
         while let Some((id, index)) = next
             && self

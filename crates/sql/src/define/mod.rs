@@ -13,6 +13,7 @@ mod guise;
 mod index;
 mod inherit;
 mod like;
+mod lock_modes;
 mod materialized;
 mod method;
 mod moments;
@@ -88,6 +89,8 @@ pub struct Definer<'a> {
     headway: Cell<Headway>,
     /// The statement says ONLY, and so leaves a table's partitions alone.
     is_only: bool,
+    /// See [`Definer::weaker_locks`].
+    shown_locks: Vec<(Id, Option<crate::locks::Mode>)>,
 }
 
 /// Carries out the plan of a definition. `keep` is given the new catalog and its stored form, and makes a schema of it.
@@ -123,7 +126,7 @@ pub fn carry_out(
     if let Some(report) = definer.notice.take() {
         answer.effects_mut().notices.push(Notice { level: level(&report), report });
     }
-    connection.context().locks.note_definition(&before.catalog, &definer.catalog);
+    connection.context().locks.note_definition(&before.catalog, &definer.catalog, &definer.shown_locks);
     estimates::revise(connection, &before.catalog, &definer.catalog)?;
     let encoded = definer.catalog.encode();
     if encoded.len() > MAX_CATALOG_BYTES {
@@ -151,6 +154,7 @@ impl<'a> Definer<'a> {
                 false => context.authority().usable(&context.catalog, context.path.clone()),
             },
             is_only: false,
+            shown_locks: Vec::new(),
             notice: None,
             slice: None,
             of_slice: Cell::default(),
@@ -164,6 +168,9 @@ impl<'a> Definer<'a> {
             unreachable!("only a definition is planned as one")
         };
         self.authorize(definition, schemas)?;
+        if self.slice.is_none() {
+            self.shown_locks = self.weaker_locks(definition);
+        }
         let reserved = self.reserved()?;
         self.check_rows_untouched(definition, &reserved)?;
         self.make_temporary_schema(definition)?;

@@ -221,6 +221,7 @@ impl Definer<'_> {
         let inherited = std::mem::take(&mut table.partitioning.inherited);
         table.triggers.retain(|trigger| inherited.iter().all(|(own, _)| *own != trigger.id));
         table.partitioning.parent = None;
+        inherited.into_iter().for_each(|(own, _)| self.note_reattached(id, own));
         Ok(())
     }
 

@@ -563,6 +563,10 @@ pub struct Grant {
 }
 
 pub enum GrantedOn {
+    /// Everyone may use these, so a grant is only checked. The flag says that they must be domains.
+    Types(Vec<Name>, bool),
+    Languages(Vec<String>),
+    Tablespaces(Vec<String>),
     Relations {
         names: Vec<Name>,
         are_sequences: bool,

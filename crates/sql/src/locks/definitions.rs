@@ -1,6 +1,6 @@
 //! The locks that a definition wants, found from what it has done to the catalog.
 
-use super::{DEFINITIONS, IfLocked, Mode, Notes, Wanted};
+use super::{DEFINITIONS, IfLocked, Mode, Notes, Target, Wanted};
 use crate::catalog::{Catalog, Id, Relation, Table};
 
 pub fn differ<T: serde::Serialize>(old: &T, new: &T) -> bool {
@@ -19,10 +19,21 @@ fn key_of(table: &Table) -> Vec<(usize, values::Type)> {
 }
 
 impl Notes {
-    pub fn note_definition(&mut self, before: &Catalog, after: &Catalog) {
+    /// `shown` has PostgreSQL's mode for the relations on which that is not ACCESS EXCLUSIVE, or `None` if it takes no lock.
+    pub fn note_definition(&mut self, before: &Catalog, after: &Catalog, shown: &[(Id, Option<Mode>)]) {
         if !self.note_changes(DEFINITIONS) {
             return;
         }
+        for &(relation, mode) in shown {
+            self.want(Wanted::label(relation, mode));
+            self.want(Wanted::on_table(relation, Mode::RowExclusive, IfLocked::Wait));
+        }
+        let redefine = |notes: &mut Self, relation, mode| {
+            if shown.iter().all(|it| it.0 != relation) {
+                notes.want(Wanted::label(relation, Some(Mode::AccessExclusive)));
+            }
+            notes.redefine(relation, mode);
+        };
         for (at, old) in before.tables.iter().enumerate() {
             let new = after.tables.get(at).into_iter().chain(&after.tables).find(|new| new.id == old.id);
             let renames_rows = |new: &Table| {
@@ -33,13 +44,13 @@ impl Notes {
             }
             match new {
                 Some(new) if !differ(old, new) => {}
-                Some(new) if only_attaches(old, new) => self.redefine(old.id, Mode::RowExclusive),
-                _ => self.note_replacement(old.id),
+                Some(new) if only_attaches(old, new) => redefine(self, old.id, Mode::RowExclusive),
+                _ => redefine(self, old.id, Mode::KeyChange),
             }
         }
         for old in &before.views {
             if !matches!(after.find_id(old.id), Some(Relation::View(new)) if !differ(old, new)) {
-                self.note_replacement(old.id);
+                redefine(self, old.id, Mode::KeyChange);
             }
         }
     }
@@ -49,8 +60,10 @@ impl Notes {
         self.want(Wanted::on_table(locked_as, Mode::Exclusive, IfLocked::Wait));
     }
 
-    /// For what takes ACCESS EXCLUSIVE in PostgreSQL.
-    pub fn note_replacement(&mut self, relation: Id) {
+    /// PostgreSQL takes ACCESS EXCLUSIVE for it, and SHARE to rebuild the indexes.
+    pub fn note_truncation(&mut self, relation: Id) {
+        self.want(Wanted::label(relation, Some(Mode::Share)));
+        self.want(Wanted::label(relation, Some(Mode::AccessExclusive)));
         self.redefine(relation, Mode::KeyChange);
     }
 
@@ -58,5 +71,28 @@ impl Notes {
     fn redefine(&mut self, relation: Id, mode: Mode) {
         self.want(Wanted::on_table(relation, Mode::RowExclusive, IfLocked::Wait));
         self.want(Wanted::on_definition(relation, mode, IfLocked::Wait));
+    }
+}
+
+impl Wanted {
+    /// Keeps nobody out. It says in which mode `pg_locks` is to show its holder's ROW EXCLUSIVE on a relation, if in any.
+    fn label(relation: Id, shown: Option<Mode>) -> Self {
+        let key = [relation.into(), shown.map_or(-1, |mode| mode as i64)].map(values::Cell::Integer);
+        Self {
+            target: Target::row(DEFINITIONS, key.into_iter()),
+            ..Self::on_table(DEFINITIONS, Mode::AccessShare, IfLocked::Wait)
+        }
+    }
+}
+
+impl Mode {
+    /// How `pg_locks` shows a lock on a relation in this mode, given all that its transaction `has_asked` for.
+    pub fn shown(self, relation: Id, has_asked: impl Fn(Target) -> bool) -> Vec<Self> {
+        const OF_DEFINITIONS: [Mode; 4] =
+            [Mode::ShareUpdateExclusive, Mode::Share, Mode::ShareRowExclusive, Mode::AccessExclusive];
+        let is_labelled =
+            |mode| self == Self::RowExclusive && has_asked(Wanted::label(relation, mode).target);
+        let labels = Vec::from_iter(OF_DEFINITIONS.into_iter().filter(|&mode| is_labelled(Some(mode))));
+        if labels.is_empty() && !is_labelled(None) { vec![self] } else { labels }
     }
 }

@@ -89,8 +89,8 @@ fn has(cursor: Cursor, phrases: &[&str]) -> bool {
 }
 
 /// Takes one of the statements about owners and rights that dumps and set-up scripts are full of, if it asks for what
-/// is so already, and returns its tag. The administrator has every right, PUBLIC has none on any database, and everyone
-/// may use a type or a language.
+/// is so already, and returns its tag. The administrator has every right, and PUBLIC has none on any database. Everyone
+/// may use a type or a language, and a node of format 13 would refuse to check such a grant.
 pub fn changes_nothing(cursor: &mut Cursor, sees_schemas: bool) -> Option<&'static str> {
     let starts = |phrase: &str| Cursor::new(cursor.text, cursor.rest).eat(phrase);
     let ends = |phrase: &str| {
@@ -103,7 +103,9 @@ pub fn changes_nothing(cursor: &mut Cursor, sees_schemas: bool) -> Option<&'stat
         })
     };
     let is_on_more = || has(*cursor, &["on"]) && !is_on_objects(*cursor, sees_schemas);
-    let tag = if starts("grant") && (ends("to postgres") && is_on_more() || is_on_type()) {
+    let tag = if starts("grant")
+        && (ends("to postgres") && is_on_more() || is_on_type() && pages::active_format() < 14)
+    {
         "GRANT"
     } else if starts("revoke") && ends("from public") && is_on_more() && !is_on_type() {
         "REVOKE"

@@ -34,6 +34,8 @@ pub enum Alias {
     Vector,
     /// What a cast makes of one: an ordinary array, but for where it begins.
     FromZero,
+    /// The same for an array of `regclass` or its kin, with the oid of that type.
+    OidsFromZero(u32),
     /// A function's row that goes straight to the client, held as its text. With the oid of its type.
     Row(u32),
     /// A row of `_pg_expandarray`, held as its handle on the shelf. Its fields begin at this cell.
@@ -70,22 +72,40 @@ impl Alias {
 
     /// The type that a client is told of, if not text.
     pub fn oid(self) -> Option<u32> {
-        if let Self::Row(oid) = self { Some(oid) } else { OIDS.iter().find(|it| it.0 == self).map(|it| it.1) }
+        if let Self::Row(oid) | Self::OidsFromZero(oid) = self {
+            Some(oid)
+        } else {
+            OIDS.iter().find(|it| it.0 == self).map(|it| it.1)
+        }
     }
 
     pub fn counts_from_zero(self) -> bool {
-        matches!(self, Self::Vector | Self::FromZero)
+        matches!(self, Self::Vector | Self::FromZero | Self::OidsFromZero(_))
+    }
+
+    /// For an array of `regclass` or its kin.
+    pub fn counted_from_zero(self) -> Self {
+        self.oid().map_or(Self::FromZero, Self::OidsFromZero)
+    }
+
+    /// What is left of an array's in an element or a slice of it.
+    pub fn of_part(self) -> Option<Self> {
+        match self {
+            Self::OidsFromZero(oid) => OIDS.iter().find(|it| it.1 == oid).map(|it| it.0),
+            Self::Vector | Self::FromZero => None,
+            other => Some(other),
+        }
     }
 
     /// The builtin that reads one.
     pub fn input(self) -> &'static str {
-        OIDS.iter().find(|it| it.0 == self).expect("only these can be cast to").2
+        OIDS.iter().find(|it| Some(it.0) == self.of_part()).expect("only these can be cast to").2
     }
 
     /// The builtin that writes one, which is held as `ty`.
     pub fn output(self, ty: Type) -> &'static str {
         let vector = if ty == Type::Array(&Oid) { "oidvectorout" } else { "int2vectorout" };
-        OIDS.iter().find(|it| it.0 == self).map_or(vector, |it| it.3)
+        OIDS.iter().find(|it| Some(it.0) == self.of_part()).map_or(vector, |it| it.3)
     }
 }
 

@@ -118,6 +118,7 @@ pub fn builtin(name: &str) -> Option<&'static Builtin> {
         super::client::BUILTINS,
         super::triggers::BUILTINS,
         super::rights::BUILTINS,
+        super::information_schema::BUILTINS,
         super::partitions::BUILTINS,
         super::replication::BUILTINS,
         alias::BUILTINS,

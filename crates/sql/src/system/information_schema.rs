@@ -1,9 +1,14 @@
 //! The standard's views of a database, with all of PostgreSQL's columns.
 
 use ::catalog::trigger::Event;
-use values::{Type, Typmod};
+use values::{Result, SqlError, SqlState, Type, Typmod, Value};
 
-use super::{Row, Table, describe::Describer, objects, row, updatable};
+use super::{
+    Row, Table,
+    describe::Describer,
+    functions::{Builtin, define},
+    objects, row, updatable,
+};
 use crate::{
     catalog::{self, Column, Fill, IndexKind, Relation},
     objects::Declared,
@@ -60,7 +65,14 @@ pub const TABLES: &[Table] = &[
                          is_trigger_deletable: by_trigger(Event::Delete), is_trigger_insertable_into: by_trigger(Event::Insert)],
                 )
             };
-            context.catalog.views.iter().map(of).chain(system_relations(context, true)).collect()
+            context
+                .catalog
+                .views
+                .iter()
+                .filter(|it| context.may_use(Relation::View(it)))
+                .map(of)
+                .chain(system_relations(context, true))
+                .collect()
         },
     },
     Table {
@@ -79,7 +91,11 @@ pub const TABLES: &[Table] = &[
         columns: "udt_schema=pg_catalog is_self_referencing=NO is_identity=NO identity_cycle=NO is_generated=NEVER",
         rows: |context| {
             let of = |relation: Relation| {
-                let live = relation.columns().iter().enumerate().filter(|(_, own)| !own.dropped);
+                let live = relation
+                    .columns()
+                    .iter()
+                    .enumerate()
+                    .filter(|&(at, own)| !own.dropped && context.may_use_column(relation.id(), at));
                 let updatable = updatable::columns(&context.catalog, relation);
                 let of_column = |(at, own): (usize, &Column)| {
                     [
@@ -104,7 +120,10 @@ pub const TABLES: &[Table] = &[
             };
             let shown =
                 context.catalog.sequences.iter().filter(|own| !context.is_others_temporary(own.schema));
-            shown.filter(|own| !context.catalog.is_identity(own)).map(of).collect()
+            shown
+                .filter(|own| !context.catalog.is_identity(own) && context.may_use(Relation::Sequence(own)))
+                .map(of)
+                .collect()
         },
     },
     Table {
@@ -122,7 +141,7 @@ pub const TABLES: &[Table] = &[
                     nulls_distinct: (own.kind == "UNIQUE").then_some(yes(index.is_some_and(|index| !index.nulls_are_equal)))])
             };
             let mut rows: Vec<_> = constraints(context).map(of).collect();
-            for table in &context.catalog.tables {
+            for table in tables(context) {
                 for (at, _) in table.live_columns().filter(|(_, column)| column.not_null) {
                     let name = &not_null_name(table, at);
                     rows.push(of(Constraint {
@@ -207,7 +226,7 @@ pub const TABLES: &[Table] = &[
             };
             let mut rows =
                 Vec::from_iter(objects::constraint_rows(context).into_iter().filter_map(of_domain));
-            for table in &context.catalog.tables {
+            for table in tables(context) {
                 let checks = table.checks.iter().map(|check| {
                     (
                         check.name.clone(),
@@ -332,6 +351,10 @@ fn view_usage(context: &Context, of_columns: bool) -> Vec<Row> {
         .collect()
 }
 
+fn tables(context: &Context) -> impl Iterator<Item = &catalog::Table> {
+    context.catalog.tables.iter().filter(|table| context.may_use(Relation::Table(table)))
+}
+
 /// The standard has no materialized views.
 fn relations(context: &Context) -> impl Iterator<Item = Relation<'_>> {
     let is_shown = |it: &Relation| {
@@ -436,7 +459,7 @@ impl Constraint<'_> {
 }
 
 fn constraints(context: &Context) -> impl Iterator<Item = Constraint<'_>> {
-    context.catalog.tables.iter().flat_map(|table| {
+    tables(context).flat_map(|table| {
         let keys =
             table.indexes.iter().filter(|index| index.is_constraint() && index.is_unique()).map(|index| {
                 let kind = if index.kind == IndexKind::PrimaryKey { "PRIMARY KEY" } else { "UNIQUE" };
@@ -456,4 +479,23 @@ fn constraints(context: &Context) -> impl Iterator<Item = Constraint<'_>> {
             foreign,
         })
     })
+}
+
+/// The checks of its domains. Each hands its argument back.
+pub const BUILTINS: &[Builtin] = &[
+    define("pg_cardinal_number", &[Type::Int4], Type::Int4, |_, value| {
+        checked(&value[0], value[0].int() >= 0, "cardinal_number", "cardinal_number_domain_check")
+    }),
+    define("pg_yes_or_no", &[Type::Varchar], Type::Varchar, |_, value| {
+        checked(&value[0], ["YES", "NO"].contains(&value[0].text()), "yes_or_no", "yes_or_no_check")
+    }),
+];
+
+fn checked(value: &Value, holds: bool, domain: &str, check: &str) -> Result<Value> {
+    if holds {
+        return Ok(value.clone());
+    }
+    let message =
+        format!("value for domain information_schema.{domain} violates check constraint \"{check}\"");
+    Err(SqlError::new(SqlState::CHECK_VIOLATION, message).with_constraint(check))
 }

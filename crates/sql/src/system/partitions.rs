@@ -105,7 +105,15 @@ pub fn class(context: &Context, relation: Relation) -> Row {
 pub fn inheritance(table: &own::Table, constraint: Id) -> Row {
     let original = table.original_of(constraint);
     let is_check = table.checks.iter().any(|check| check.id == constraint);
-    original.map(|it| row![conislocal: false, coninhcount: 1, connoinherit: false, conparentid: if is_check { 0 } else { it }]).unwrap_or_default()
+    let mut row = original.map_or(
+        Row::new(),
+        |it| row![conislocal: false, coninhcount: 1, conparentid: if is_check { 0 } else { it }],
+    );
+    let is_copy = original.is_some() != table.partitioning.reattached.contains(&constraint);
+    if is_copy || table.is_partitioned() && table.foreign_keys.iter().any(|key| key.id == constraint) {
+        row.extend(row![connoinherit: false]);
+    }
+    row
 }
 
 fn literal(context: &Context, ty: Type, value: &Value) -> String {

@@ -350,7 +350,7 @@ fn class(context: &Context, relation: Relation) -> Row {
             (sequence.unlogged, &[][..], row![relkind: "S", relam: 0, relnatts: 3])
         }
     };
-    let common = row![oid: relation.id(), relname: relation.name(), relnamespace: relation.schema(), relfilenode: relation.id(),
+    let common = row![oid: relation.id(), relname: relation.name(), relnamespace: relation.schema(), relfilenode: None::<Id>,
         reltype: row_types::oid(relation).unwrap_or(0), relacl: context.access_list(relation.id(), WHOLE),
         relowner: context.owner_oid(if let Relation::Index(table, _) = relation { table.id } else { relation.id() }),
         relpersistence: if context.catalog.is_temporary(relation.schema()) { "t" } else if unlogged { "u" } else { "p" },

@@ -177,6 +177,13 @@ impl Context {
         own.owns(id) || !(own.held(id, kind) | own.held_on_column(id, None)).is_empty()
     }
 
+    /// The same for the column at this position.
+    pub(super) fn may_use_column(&self, relation: Id, position: usize) -> bool {
+        let own = self.authority();
+        let held = own.held(relation, Kind::Table) | own.held_on_column(relation, Some(position as u16 + 1));
+        own.owns(relation) || held.intersects(Allowed::ON_COLUMNS)
+    }
+
     /// A row of `information_schema` for each of these privileges that the list gives to anyone.
     pub(super) fn privilege_rows(&self, relation: Id, list: &List, among: Allowed) -> Vec<super::Row> {
         let (owner, mut rows) = (self.rights().owner(relation), Vec::new());
@@ -229,14 +236,6 @@ fn unrecognized<T>(right: &str) -> Result<T> {
     fail!(INVALID_PARAMETER, "unrecognized privilege type: \"{right}\"")
 }
 
-/// Whether PostgreSQL keeps this table of the catalogs from PUBLIC.
-fn is_closed_catalog(object: Id) -> bool {
-    const CLOSED: &str = "pg_authid pg_backend_memory_contexts pg_config pg_file_settings pg_hba_file_rules \
-        pg_ident_file_mappings pg_largeobject pg_replication_origin_status pg_shadow pg_shmem_allocations pg_statistic \
-        pg_statistic_ext_data pg_subscription pg_user_mapping";
-    table::ALL.iter().any(|it| it.oid == object && CLOSED.split(' ').any(|name| name == it.name))
-}
-
 fn has_privilege(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     let (what, actor, object) =
         (arguments[0].text(), &context.asked_role(arguments[1].text())?, id(&arguments[2..]));
@@ -244,7 +243,9 @@ fn has_privilege(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     let (relation, is_system) =
         (context.catalog.find_id(object), table::ALL.iter().any(|it| it.oid == object));
     let on_relation = match relation {
-        _ if is_closed_catalog(object) && !actor.is_superuser() => Allowed::empty(),
+        _ if table::ALL.iter().any(|it| it.oid == object && it.is_closed()) && !actor.is_superuser() => {
+            Allowed::empty()
+        }
         _ if is_system && !actor.is_superuser() => Allowed::SELECT,
         Some(Relation::Sequence(_)) if !actor.is_superuser() => authority.held(object, Kind::Sequence),
         _ => authority.held(object, Kind::Table),

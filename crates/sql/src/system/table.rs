@@ -104,6 +104,14 @@ impl SystemTable {
         Self { schema, name, oid, is_view: true, columns, rows }
     }
 
+    /// Whether PostgreSQL keeps it from PUBLIC.
+    pub fn is_closed(&self) -> bool {
+        const CLOSED: &str = "pg_authid pg_backend_memory_contexts pg_config pg_file_settings pg_hba_file_rules \
+            pg_ident_file_mappings pg_largeobject pg_replication_origin_status pg_shadow pg_shmem_allocations pg_statistic \
+            pg_statistic_ext_data pg_subscription pg_user_mapping";
+        CLOSED.split(' ').any(|name| name == self.name)
+    }
+
     pub fn is_readable(&self) -> bool {
         self.rows.is_some()
     }

@@ -1,6 +1,6 @@
 //! Finding whether rights have changed since a transaction's snapshot, which its next step is [held to](sql::RightsChange).
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use pages::Image;
 use sql::{Engine, RightsChange, schema_fingerprint};
@@ -11,12 +11,25 @@ use crate::{
     shard::{pins::Pin, run::Effort, state::Shard},
 };
 
+/// A revoke may have been committed by a successor that we know nothing of. To rule that out at each step would cost each a
+/// round trip to the bucket.
+const CONFIRM_EVERY: Duration = Duration::from_secs(2);
+
 /// Nothing can be revoked from a superuser.
 pub fn may_be_bound(part: &Part) -> bool {
     part.statements.iter().any(|statement| statement.role.as_ref().is_some_and(|role| !role.is_superuser))
 }
 
 impl Overlays {
+    pub(super) async fn confirm_if_due(&self, pin: &mut Pin) -> Result<(), Refusal> {
+        let now = self.host.now();
+        if now - pin.confirmed_at > CONFIRM_EVERY {
+            Box::pin(self.prover.confirm()).await?;
+            pin.confirmed_at = now;
+        }
+        Ok(())
+    }
+
     pub(super) async fn rights_change(
         &self,
         shard: &Shard,

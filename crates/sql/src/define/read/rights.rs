@@ -94,7 +94,13 @@ impl Reader<'_, '_> {
         if let Some((_, kind, objects)) = ALL.into_iter().find(|(words, ..)| self.eat(words)) {
             return Ok(GrantedOn::AllIn { schemas: self.list(Self::name)?, kind, objects });
         } else if !is_name {
-            let others = "database, domain, foreign, language, large object, parameter, tablespace, type";
+            match self.eat_any("type, domain, language, tablespace") {
+                Some("language") => return Ok(GrantedOn::Languages(self.list(Self::name)?)),
+                Some("tablespace") => return Ok(GrantedOn::Tablespaces(self.list(Self::name)?)),
+                Some(word) => return Ok(GrantedOn::Types(self.list(Self::relation)?, word == "domain")),
+                None => {}
+            }
+            let others = "database, foreign, large object, parameter";
             self.refuse_any("a privilege on a", others)?;
         }
         let word = (!is_name).then(|| self.eat_any("table, sequence, schema, function, procedure, routine"));
