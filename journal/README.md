@@ -171,6 +171,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | speed | [What changed when the nodes left one machine](separate-machines.md) | current |
 | speed | [An interactive step takes the earliest write that can confirm it](shorter-waits-for-interactive-steps.md) | current |
 | speed | [The ceiling was set by stalls, not by CPU](stalls.md) | current |
+| speed | [Ten cliffs in ordinary queries](ten-cliffs-in-ordinary-queries.md) | current |
 | speed | [The ceiling on one machine is processor time, and it is spread thin](the-ceiling.md) | current |
 | speed | [An interactive payment waits four times for the bucket](the-waits-of-an-interactive-payment.md) | current |
 | speed | [200 nodes on one machine](two-hundred-nodes-on-one-machine.md) | current |

@@ -2,12 +2,10 @@
 
 Kind: bug. Area: testing. Status: open.
 
-Independent tests of bf7107f3 and of the fixes after it, run by models, saw these. The first was repeated with a control, and most others were seen once. No fix has been tried, and none has a test.
+Independent tests of bf7107f3 and of the fixes after it, run by models, saw these. Most were seen once. No fix has been tried, and none has a test.
 
 | What happened | Lead |
 |---|---|
-Independent tests of bf7107f3 and of the fixes after it, run by models, saw these. Most were seen once. No fix has been tried, and none has a test.
-
 | A lost segment that held `pg_access` stopped every `DROP DATABASE` | |
 | `backup --shallow` left a record that had been cut short, and `verify` then failed | Only a full run mends records |
 | `import` refused an index whose function relies on the search path | |

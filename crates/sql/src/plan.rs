@@ -104,6 +104,11 @@ impl Plan {
         members.iter().map(|it| &it.step).chain([last]).any(|it| matches!(it, Step::Write(_)))
     }
 
+    /// For one that reads no table: whether it needs none of what surrounds a statement.
+    pub fn is_plain_expression(&self) -> bool {
+        !self.writes && !self.is_random && self.call_sites == 0
+    }
+
     pub fn holds_tree(&self) -> bool {
         matches!(self.work, Work::Define(_))
     }
@@ -123,7 +128,13 @@ pub enum Interest {
     Among(Arc<[Box<[u8]>]>),
     /// Whether it is a pattern that begins with plain text.
     Prefix,
+    /// Whether it is NULL.
+    Presence,
+    /// Its value, if that is short.
+    Short,
 }
+
+const MOST_PINNED_BYTES: usize = 200;
 
 impl Pin {
     pub fn key<'a>(&self, value: Option<&'a [u8]>) -> Option<&'a [u8]> {
@@ -131,7 +142,8 @@ impl Pin {
             (Interest::Value, value) => Some(value),
             (Interest::Among(values), value) => values.iter().any(|it| **it == *value).then_some(value),
             (Interest::Prefix, [] | [b'%' | b'_', ..]) => None,
-            (Interest::Prefix, _) => Some(&[]),
+            (Interest::Prefix | Interest::Presence, _) => Some(&[]),
+            (Interest::Short, value) => (value.len() <= MOST_PINNED_BYTES).then_some(value),
         }
     }
 }
@@ -278,6 +290,36 @@ impl Direct {
                 arguments.iter().all(Self::only_calls)
             }
             other => !matches!(other, Self::Construct(..)),
+        }
+    }
+
+    /// Its value, if `slot` knows those of its slots, it needs nothing else, and it does not fail.
+    pub fn immutable_value(&self, slot: &dyn Fn(Slot) -> Option<Value>) -> Option<Value> {
+        let all = |operands: &[Direct]| {
+            operands.iter().map(|it| it.immutable_value(slot)).collect::<Option<Vec<_>>>()
+        };
+        let is_immutable = |function: &Function| function.volatility == values::Volatility::Immutable;
+        let decide = |decisive, truths: Vec<Value>| values::decide(decisive, truths.into_iter().map(Ok)).ok();
+        match self {
+            Self::Constant(value) => Some(value.clone()),
+            Self::Slot(own) => slot(*own),
+            Self::Call(function, arguments) if is_immutable(function) => {
+                function.call(&all(arguments)?, &Default::default()).ok()
+            }
+            Self::Construct(construct, operands) => match (construct, &all(operands)?[..]) {
+                (Construct::And, truths) => decide(false, truths.into()),
+                (Construct::Or, truths) => decide(true, truths.into()),
+                (Construct::Not, [Value::Bool(truth)]) => Some((!truth).into()),
+                (Construct::Is(truth), [value]) => Some((*value == Value::from(*truth)).into()),
+                (Construct::In(ty), all @ [subject, list @ ..]) if !all.iter().any(Value::is_null) => {
+                    Some(list.iter().any(|member| ty.compare(subject, member).is_eq()).into())
+                }
+                (Construct::Quantified(operator, any), [subject, array]) if is_immutable(operator) => {
+                    operator.quantify(subject.clone(), array, *any, &Default::default()).ok()
+                }
+                _ => None,
+            },
+            _ => None,
         }
     }
 

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use syntax::plpgsql::{Conflict, Var};
 use values::{Result, SqlError, SqlState, Type, Value, fail};
 
+use crate::plan::{Direct, Slot};
+
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Datum {
     Scalar(Declared, Value),
@@ -175,24 +177,86 @@ pub enum Use {
     Field(Var, usize),
     /// NULL only if the row is.
     Presence(Var),
-}
-
-impl Use {
-    pub fn read(self, data: &[Datum]) -> Result<Value> {
-        let (Self::Value(variable) | Self::Field(variable, _) | Self::Presence(variable)) = self;
-        match (&data[variable], self) {
-            (Datum::Scalar(_, value), _) => value.copy(),
-            (Datum::Row(_, Some(row)), Self::Field(_, at)) => row[at].copy(),
-            (Datum::Row(_, Some(_)), _) => Ok(true.into()),
-            _ => Ok(Value::Null),
-        }
-    }
+    /// An element of the array that the first of these arguments would be, by the second of the [subscripts](Uses::subscripts).
+    Element(usize, usize),
+    /// The length of such an array, and whether none counts as NULL.
+    Length(usize, bool),
 }
 
 /// What a plan has taken from the variables.
 #[derive(Default)]
 pub struct Uses {
     pub arguments: Vec<Use>,
+    /// In how many places the plan reads each. An array of which it needs only parts is not copied.
+    pub readers: Vec<usize>,
+    /// How often any has been taken.
+    pub reads: usize,
+    /// They are over earlier arguments.
+    pub subscripts: Vec<Direct>,
     /// It is good only while each of these has the type of its NULL.
     pub types: Vec<(Var, Datum)>,
+    /// And while each of these arguments is NULL, or is not.
+    absent: Vec<(usize, bool)>,
+}
+
+impl Uses {
+    fn peek<'d>(&self, argument: usize, data: &'d [Datum]) -> Option<&'d Value> {
+        match *self.arguments.get(argument)? {
+            Use::Value(variable) if let Datum::Scalar(_, value) = &data[variable] => Some(value),
+            Use::Field(variable, at) if let Datum::Row(_, row) = &data[variable] => {
+                Some(row.as_ref().map_or(const { &Value::Null }, |row| &row[at]))
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns whether the argument is NULL, which the plan may then rely on.
+    pub fn pin_presence(&mut self, argument: usize, data: &[Datum]) -> Option<bool> {
+        let is_null = self.peek(argument, data)?.is_null();
+        self.absent.push((argument, is_null));
+        Some(is_null)
+    }
+
+    pub fn fits(&self, data: &[Datum]) -> bool {
+        self.types.iter().all(|(variable, null)| data[*variable].has_type_of(null))
+            && self
+                .absent
+                .iter()
+                .all(|&(at, is_null)| self.peek(at, data).map(Value::is_null) == Some(is_null))
+    }
+
+    /// The plan's arguments.
+    pub fn read(&self, data: &[Datum]) -> Result<Vec<Value>> {
+        self.read_without(None, data)
+    }
+
+    /// The same, with NULL for one of them.
+    pub fn read_without(&self, left_out: Option<usize>, data: &[Datum]) -> Result<Vec<Value>> {
+        let mut values: Vec<Value> = Vec::with_capacity(self.arguments.len());
+        let items =
+            |array| if let Some(Value::Array(items)) = self.peek(array, data) { Some(items) } else { None };
+        for (at, &argument) in self.arguments.iter().enumerate() {
+            let value = match argument {
+                _ if self.readers[at] == 0 || left_out == Some(at) => Value::Null,
+                Use::Value(_) | Use::Field(..) => self.peek(at, data).map_or(Ok(Value::Null), Value::copy)?,
+                Use::Presence(variable) => (!data[variable].is_null()).then_some(true).into(),
+                Use::Element(array, subscript) => {
+                    let slot =
+                        |slot| if let Slot::Argument(at) = slot { values.get(at).cloned() } else { None };
+                    let element = match self.subscripts[subscript].immutable_value(&slot) {
+                        Some(Value::Int(number)) => items(array).and_then(|it| it.get((number - 1) as usize)),
+                        Some(_) => None,
+                        None => fail!(OUT_OF_RANGE, "integer out of range"),
+                    };
+                    element.map_or(Ok(Value::Null), Value::copy)?
+                }
+                Use::Length(array, is_none_null) => items(array)
+                    .map(|it| it.len() as i64)
+                    .filter(|&length| length > 0 || !is_none_null)
+                    .into(),
+            };
+            values.push(value);
+        }
+        Ok(values)
+    }
 }

@@ -18,7 +18,7 @@ use crate::sqlite::{layout, names};
 const MOST_COPIED_BYTES: usize = 4000;
 
 /// Stands where further conditions go.
-fn mark(alias: &str) -> String {
+pub fn mark(alias: &str) -> String {
     format!("/*barrier {alias}*/")
 }
 
@@ -37,7 +37,7 @@ pub fn narrowed(sql: &str, alias: &str, condition: &str) -> String {
     narrower
 }
 
-fn has_barrier(entry: &Entry) -> bool {
+pub fn has_barrier(entry: &Entry) -> bool {
     let alias = alias(&entry.sql);
     entry.sql.starts_with('(') && entry.sql.ends_with(&format!("{}{FENCE}) {alias}", mark(alias)))
 }

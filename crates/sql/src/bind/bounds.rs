@@ -5,7 +5,13 @@
 
 use values::{Type, Value};
 
-use super::{Binder, Typed, coerce::call, expression::boolean, scope::Clause};
+use super::{
+    Binder, Typed,
+    coerce::call,
+    expression::boolean,
+    joins::{Entry, alias, aliases, is_column},
+    scope::Clause,
+};
 use crate::{
     plan::{Direct, Interest, Slot},
     sqlite::names,
@@ -16,17 +22,22 @@ fn is_fixed(value: &Typed) -> bool {
     value.direct.is_some() && !value.volatility.is_volatile() && !value.sql.contains("COLLATE")
 }
 
-fn is_column(value: &Typed) -> bool {
-    value.direct.is_none() && !value.sql.contains('(')
-}
-
 impl Binder<'_> {
     /// What `written[0] name written[1]` implies, given its operands as they were `cast` for the operator.
     pub(super) fn bounds(&mut self, name: &str, written: &[Typed], cast: &[Typed]) -> Vec<Typed> {
         let filters = matches!(self.scope().clause, Clause::WHERE | Clause::JOIN);
-        let side = usize::from(is_fixed(&cast[0]));
+        let side = usize::from(
+            is_fixed(&cast[0])
+                || written[0].ty == cast[0].ty && written[1].ty != cast[1].ty && cast[1].ty.holds_moments(),
+        );
         let (column, other) = (&written[side], &cast[1 - side]);
-        if !filters || self.inline_literals || !is_column(column) || !is_fixed(other) {
+        let is_range = || {
+            name != "="
+                && column.ty != other.ty
+                && other.ty.holds_moments()
+                && self.may_look_up(column, other)
+        };
+        if !filters || self.inline_literals || !is_column(column) || !(is_fixed(other) || is_range()) {
             return Vec::new();
         }
         let bound = |builtin, flags: &[bool]| {
@@ -56,6 +67,18 @@ impl Binder<'_> {
             }
             _ => Vec::new(),
         }
+    }
+
+    /// Whether an index has the column, and could be searched for each value of another row's.
+    fn may_look_up(&self, column: &Typed, other: &Typed) -> bool {
+        let is_indexed = |entry: &Entry| {
+            let found =
+                self.column_of(entry, column).filter(|_| !aliases(&other.sql).contains(alias(&entry.sql)));
+            found.is_some_and(|(table, at)| table.indexes.iter().any(|index| index.mentions(at)))
+        };
+        !other.volatility.is_volatile()
+            && !["SELECT ", names::STORED].iter().any(|it| other.sql.contains(it))
+            && self.joins.entries.iter().any(is_indexed)
     }
 
     /// Whether a pattern seems to begin with plain text. If not, its bounds would only mislead the planner.

@@ -287,6 +287,8 @@ impl Binder<'_> {
                 boolean(format!("({} IN {})", alike[0].collated(), collated_row(&alike[1..])))
                     .built(Construct::In(alike[0].ty), &alike)
             };
+            // The brackets are those that `in_turn` adds.
+            self.joins.membership = Some((format!("({})", test.sql), alike[0].clone(), alike[1..].to_vec()));
             tests.push(Typed { volatility: most_volatile(&alike), ..test });
         }
         let (operand, rows) =
@@ -378,8 +380,12 @@ impl Binder<'_> {
         let array = self.coerce(array, array_type, Coercion::Implicit)?;
         self.note(function.volatility);
         let construct = Construct::Quantified(function.clone().into(), any);
-        Ok(Self::quantified_sql(&function, &operand, &array, any, lookup)?
-            .built(construct, [&operand, &array]))
+        let test = Self::quantified_sql(&function, &operand, &array, any, lookup)?
+            .built(construct, [&operand, &array]);
+        if any && lookup.is_some() && function.native == Some(Native::Comparison) {
+            self.joins.membership = Some((test.sql.clone(), operand, vec![array]));
+        }
+        Ok(test)
     }
 
     fn quantified_sql(

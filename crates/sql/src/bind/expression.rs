@@ -283,7 +283,13 @@ impl Binder<'_> {
         operands.push(expr);
         let name = operator.to_string();
         let conditions = operands.into_iter().rev().map(|operand| self.condition(operand, &name));
-        let conditions = conditions.collect::<Result<Vec<_>>>()?;
+        let mut conditions = conditions.collect::<Result<Vec<_>>>()?;
+        if *operator == BinaryOperator::Or && conditions.iter().any(|it| it.direct.is_none()) {
+            conditions.retain(|it| it.direct.as_ref().and_then(|test| self.outcome(test)) != Some(false));
+            if conditions.len() == 1 {
+                return Ok(conditions.remove(0));
+            }
+        }
         Ok(in_turn(conditions, &name))
     }
 
@@ -368,7 +374,15 @@ impl Binder<'_> {
         let (construct, head) = subject
             .as_ref()
             .map_or((Construct::Case, String::new()), |it| (Construct::Match(it.ty), it.collated()));
-        let sql = format!("(CASE {head} {} ELSE {} END)", join(arms, " "), results[0].sql);
+        let mut sql = format!("(CASE {head} {} ELSE {} END)", join(arms, " "), results[0].sql);
+        if let (None, [Typed { direct: Some(test), .. }]) = (&subject, &tests[..])
+            && results[0].ty == Type::Bool
+            && results.iter().any(|it| it.direct.is_none())
+            && let Some(holds) = self.outcome(test)
+        {
+            let chosen = &results[usize::from(holds)];
+            sql = if chosen.is_guarded() { chosen.sql.clone() } else { format!("({})", chosen.sql) };
+        }
         let arms = tests.iter().zip(&results[1..]).flat_map(|(test, result)| [test, result]);
         let operands = subject.iter().chain(arms).chain([&results[0]]);
         Ok(Typed { nullable: true, ..results[0].moved_to(sql) }.built(construct, operands))
@@ -441,6 +455,7 @@ impl Binder<'_> {
             let row = self.accessed(root, before)?;
             return self.expanded_field(&row, &syntax::name(field));
         }
+        let reads = self.reads_of_variables();
         let (array, chain) = match (root, chain) {
             (_, [AccessExpr::Subscript(_), ..]) => (self.expression(root)?, chain),
             (
@@ -450,6 +465,7 @@ impl Binder<'_> {
 
             _ => return refuse("selecting a field, or more than one subscript,"),
         };
+        let is_variable = self.reads_of_variables() > reads;
         let subscript = match chain {
             _ if array.ty == Type::Jsonb => return self.part_of_document(array, chain),
             [AccessExpr::Subscript(subscript)] => subscript,
@@ -495,7 +511,8 @@ impl Binder<'_> {
                 return refuse("a slice with a stride");
             }
         };
-        Ok(Typed { typmod, alias, ..self.function(name, arguments)? })
+        let part = if is_variable { self.part_of_variable(name, &arguments) } else { None };
+        Ok(Typed { typmod, alias, ..part.map_or_else(|| self.function(name, arguments), Ok)? })
     }
 
     fn part_of_document(&mut self, document: Typed, chain: &[AccessExpr]) -> Result<Typed> {

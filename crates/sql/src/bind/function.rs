@@ -82,7 +82,7 @@ impl Binder<'_> {
         let is_special =
             call.distinct || !call.order.is_empty() || call.filter.is_some() || call.over.is_some();
         let earlier_constants = self.constants.found.len();
-        let mut names = Vec::new();
+        let (mut names, reads) = (Vec::new(), self.reads_of_variables());
         let arguments = match call.form {
             Form::Bare => return self.keyword_function(name),
             Form::Subquery(query) if call.is_keyword("array") => return self.array_of(query),
@@ -140,6 +140,12 @@ impl Binder<'_> {
                         self.own_call(object, function, arguments, earlier_constants)?
                     }
                     _ if let Some(row) = self.overlaid(name, &arguments)? => row,
+                    _ if name != "subscript"
+                        && self.reads_of_variables() > reads
+                        && let Some(part) = self.part_of_variable(name, &arguments) =>
+                    {
+                        part
+                    }
                     Some(Callee::Builtin) if is_set_function(name) => {
                         self.generator_in_outputs(name, arguments)?
                     }
@@ -158,7 +164,15 @@ impl Binder<'_> {
         match (name, &arguments[..]) {
             ("coalesce", [_, ..]) => {
                 let values = self.unify("COALESCE", arguments)?;
-                let sql = format!("coalesce({}, NULL)", join(values.iter().map(|value| &value.sql), ", "));
+                let sql = match &values[..] {
+                    // As in `id = coalesce($1, id)`.
+                    [Typed { direct: Some(first), sql, .. }, Typed { direct: None, .. }]
+                        if self.is_absent(first) == Some(false) =>
+                    {
+                        format!("(+{sql})")
+                    }
+                    _ => format!("coalesce({}, NULL)", join(values.iter().map(|value| &value.sql), ", ")),
+                };
                 let nullable = values.iter().all(|value| value.nullable);
                 self.check_lazy(
                     Typed { nullable, ..values[0].moved_to(sql) }.built(Construct::Coalesce, &values),

@@ -68,10 +68,11 @@ impl Field {
 
     /// For a field whose rows would be others if some were left out earlier, or that has several readers.
     pub(super) fn close_inlets(&mut self) {
-        self.inlets = Inlets::default();
+        (self.inlets, self.group_key) = Default::default();
     }
 
     pub(super) fn guard_inlets(&mut self) {
+        self.group_key = None;
         self.inlets.all.iter_mut().for_each(|inlet| inlet.is_guarded = true);
     }
 }

@@ -11,10 +11,11 @@ use values::Result;
 
 use super::{
     Binder, Place, SQL_BYTES_PER_STEP, Typed, join,
+    postponed::outer_columns,
     volatile::{FENCE, mentioning_in_test},
 };
 use crate::{
-    catalog::{Id, Index, IndexKind, Part, Table},
+    catalog::{Id, Index, IndexKind, Part, Table, Term},
     sqlite::{estimates, layout, names},
     syntax::unparenthesized,
 };
@@ -22,6 +23,7 @@ use crate::{
 /// A condition repeats its guards, so there must be few, and short.
 const MAX_GUARDS: usize = 8;
 const MAX_GUARD_BYTES: usize = 700;
+const MAX_LIST_BYTES: usize = 4000;
 
 /// The entries of one FROM, and the conditions on them.
 #[derive(Default)]
@@ -34,6 +36,8 @@ pub struct Joins {
     pub tree: Vec<super::holding::Join>,
     /// The columns whose NULL each condition rejects. They are listed only where an entry has [inlets](super::inlets).
     pub never_null: Vec<String>,
+    /// The latest test of a value against a list or an array, with the value and the array or each member.
+    pub membership: Option<(String, Typed, Vec<Typed>)>,
     /// The latest `=` that is SQLite's own, with its operands.
     pub equality: Option<(String, [Typed; 2])>,
     /// For each subquery that has a [guard](super::query::Query::guard), the hidden column that holds it. For a view that is written to, its condition.
@@ -256,6 +260,17 @@ impl Binder<'_> {
         self.indexes_of(entry).iter().any(|(_, keys)| keys[0].sql == value.sql)
     }
 
+    /// The same for a column, which is found far more quickly.
+    fn begins_index(&self, entry: &Entry, column: &Typed) -> bool {
+        self.column_of(entry, column).is_some_and(|(table, at)| {
+            table.indexes.iter().any(|it| {
+                it.method.is_built()
+                    && it.predicate.is_none()
+                    && matches!(it.keys[0].term, Term::Column(first) if first == at)
+            })
+        })
+    }
+
     /// The entry's table and the position in it, if the value is one of its columns.
     pub(super) fn column_of(&self, entry: &Entry, value: &Typed) -> Option<(&Table, usize)> {
         let table = self.catalog.table(entry.table.filter(|_| !self.is_outline)?);
@@ -393,6 +408,7 @@ impl Binder<'_> {
     pub(super) fn speed_up_joins(&mut self, mut texts: Vec<&mut String>) -> Result<()> {
         self.prune_partitions(&mut texts)?;
         self.narrow_barriers(&mut texts)?;
+
         for list in self.second_lists() {
             texts.iter_mut().for_each(|text| **text = replace_whole(text, &list, &format!("(+{list})")));
         }
@@ -407,9 +423,10 @@ impl Binder<'_> {
         let is_inner = |entry: &Entry| joins.outermost.as_deref() != Some(alias(&entry.sql));
         let is_outer = |value: &Typed| reads_a_row(&value.sql) && !aliases(&value.sql).iter().any(is_local);
         let (mut keyed, mut has_start) = (Vec::new(), None);
-        for entry in
-            joins.entries.iter().rev().filter(|entry| entry.sql.starts_with(['"', '(']) && is_inner(entry))
-        {
+        // SQLite never indexes a series, but it can index a copy of one that is the same for all rows.
+        let is_series = |entry: &Entry| entry.sql.starts_with("generate_series(") && !reads_a_row(&entry.sql);
+        let has_rows = |entry: &Entry| entry.sql.starts_with(['"', '(']) || is_series(entry);
+        for entry in joins.entries.iter().rev().filter(|entry| has_rows(entry) && is_inner(entry)) {
             let (own, keys) = (alias(&entry.sql), self.keys_of(entry, &joins));
             account::spend((1 + keys.len()) * bytes / SQL_BYTES_PER_STEP)?;
             for (condition, key, other) in keys.iter().filter(|_| entry.table.is_none()) {
@@ -424,6 +441,32 @@ impl Binder<'_> {
                     );
                 }
             }
+            for (condition, key, other) in keys.iter().filter(|_| entry.table.is_none()) {
+                // A computed column has no affinity, and SQLite indexes it for no comparison that has one. The first
+                // spelling stays, so that the other side can still be looked up.
+                let is_lookup = || {
+                    matches!(&joins.entries[..], [_, _])
+                        && joins
+                            .entries
+                            .iter()
+                            .any(|it| condition.filters(it) && is_inner(it) && self.begins_index(it, other))
+                };
+                if is_column(key) && condition.sql.ends_with("*/") && !is_lookup() {
+                    replace(
+                        &condition.sql,
+                        &format!("({} AND {} = +{})", condition.sql, key.collated(), other.collated()),
+                    );
+                }
+            }
+            // SQLite takes a list to have few rows, and would scan a table for each. So the rows that it names are copied.
+            let list_of = |other: &Typed| {
+                let is_list = |it: &&Entry| is_of(&other.sql, alias(&it.sql)) && is_steady_list(&it.sql);
+                joins
+                    .entries
+                    .iter()
+                    .find(is_list)
+                    .filter(|_| entry.table.is_some() && entry.is_nullable && is_column(other))
+            };
             let is_served = |&(condition, key, other): &(&Condition, &Typed, &Typed)| {
                 let sources = aliases(&other.sql);
                 let is_join = !sources.is_empty() && sources.iter().all(is_local);
@@ -432,10 +475,17 @@ impl Binder<'_> {
                     let mut others = joins.entries.iter().filter(|it| {
                         is_of(&other.sql, alias(&it.sql)) && condition.filters(it) && is_inner(it)
                     });
-                    others
-                        .any(|it| is_column(other) || self.is_indexed(it, other) || keyed.contains(&&it.sql))
+                    // It takes a function to give few rows, and for those it would rather scan a table than index it.
+                    others.any(|it| {
+                        (is_column(other) && (entry.table.is_some() || it.table.is_none()))
+                            || self.is_indexed(it, other)
+                            || keyed.contains(&&it.sql)
+                    })
                 };
-                self.is_indexed(entry, key) || (is_join && (is_column(key) || is_reversible()))
+                self.is_indexed(entry, key)
+                    || (is_join
+                        && (is_column(key) && !is_series(entry) && list_of(other).is_none()
+                            || is_reversible()))
             };
             let mut joining =
                 Vec::from_iter(keys.iter().filter(|(condition, ..)| condition.sql.ends_with("*/")));
@@ -452,7 +502,15 @@ impl Binder<'_> {
                 continue;
             }
             let filters = joins.conditions.iter().filter(|it| it.filters(entry) && is_of(&it.sql, own));
-            let filters = join(filters.map(|it| &*it.sql).chain(["1"]), " AND ");
+            let listed = joining.iter().filter(|(_, key, _)| is_column(key)).filter_map(|(_, key, other)| {
+                Some(format!(
+                    "{} IN (SELECT {} FROM {})",
+                    key.collated(),
+                    other.collated(),
+                    list_of(other)?.sql
+                ))
+            });
+            let filters = join(filters.map(|it| it.sql.clone()).chain(listed).chain(["1".into()]), " AND ");
             for (at, (condition, key, other)) in joining.iter().enumerate() {
                 // Without the `+`, a column would lend the comparison an affinity that the index lacks.
                 let key = layout::collate(&format!("{own}.{}", key_column(at)), key.ty);
@@ -589,6 +647,15 @@ impl Condition {
             Stands::FullJoin => false,
         }
     }
+}
+
+/// Whether it is a function's rows, such as those of `unnest`, and a copy of it would give the same.
+fn is_steady_list(entry: &str) -> bool {
+    let volatile = [names::STORED, names::CALL_VOLATILE, names::BUILTIN_VOLATILE];
+    entry.strip_prefix("(SELECT ").is_some_and(|it| it.starts_with(names::CELL))
+        && entry.len() <= MAX_LIST_BYTES
+        && !volatile.iter().any(|it| entry.contains(it))
+        && outer_columns(entry).is_empty()
 }
 
 fn has_rowid(table: &Table) -> bool {

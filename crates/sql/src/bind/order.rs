@@ -43,6 +43,11 @@ impl SortKey {
         Ok(self)
     }
 
+    /// For a query that has other outputs.
+    pub(super) fn by_value(self) -> Self {
+        Self { output: None, ..self }
+    }
+
     fn sql(&self) -> String {
         let key = match (&self.ranks, self.output) {
             (Some(arms), _) => format!("CASE {} {arms} END", self.value.collated()),

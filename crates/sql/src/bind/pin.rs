@@ -6,7 +6,7 @@ use super::{Binder, Typed, scope::Clause};
 use crate::{
     Source,
     catalog::Table,
-    plan::{Interest, Pin, Slot},
+    plan::{Construct, Direct, Interest, Pin, Slot},
     scan,
 };
 
@@ -39,6 +39,31 @@ impl<'a> Binder<'a> {
         let Some(value) = self.pin(index, interest) else { return slot };
         let ty = if is_literal && argument.oid == 0 { Type::Unknown } else { ty };
         Ok(Typed::constant(ty.read_text(value, &Env::default())?, ty))
+    }
+
+    /// In a condition on rows, whether a value is NULL, if it is an argument or a constant. The plan is then only for that case.
+    pub(super) fn is_absent(&mut self, value: &Direct) -> Option<bool> {
+        if !matches!(self.scope().clause, Clause::WHERE | Clause::JOIN) || self.authority.is_none() {
+            return None;
+        }
+        match value {
+            Direct::Constant(value) => Some(value.is_null()),
+            &Direct::Slot(Slot::Argument(index)) => match self.variables {
+                Some(taking) => taking.uses.borrow_mut().pin_presence(index, taking.variables.data),
+                None => (index < self.arguments.len()).then(|| self.pin(index, Interest::Presence).is_none()),
+            },
+            _ => None,
+        }
+    }
+
+    /// The outcome of such a value's `IS NULL` or `IS NOT NULL`. An optional filter is written so, and can use an index
+    /// only once the test is gone.
+    pub(super) fn outcome(&mut self, test: &Direct) -> Option<bool> {
+        match test {
+            Direct::Construct(Construct::Is(None), operand) => self.is_absent(&operand[0]),
+            Direct::Construct(Construct::Not, operand) => self.outcome(&operand[0]).map(|holds| !holds),
+            _ => None,
+        }
     }
 
     /// Returns the argument's key.

@@ -128,6 +128,7 @@ pub fn seen_as(source: &str, outputs: &[Field]) -> Vec<Field> {
                 ..Field::new(&field.name, field.value.moved_to(format!("{source}.c{at}")))
             };
             seen.add_inlets_of(field);
+            seen.take_group_key_of(field);
             seen
         }
     };

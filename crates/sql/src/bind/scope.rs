@@ -41,6 +41,7 @@ pub struct Field {
     pub(super) stand_in: Option<&'static str>,
     pub(super) behind: Option<Box<super::constants::Behind>>,
     pub(super) inlets: super::inlets::Inlets,
+    pub(super) group_key: Option<Rc<super::grouped::GroupKey>>,
 }
 
 impl Field {
@@ -59,6 +60,7 @@ impl Field {
             stand_in: None,
             behind: None,
             inlets: Default::default(),
+            group_key: None,
         }
     }
 
@@ -260,6 +262,7 @@ pub fn table_fields(table: &Table, place: Place) -> Vec<Field> {
         is_barred: false,
         stand_in: None,
         inlets: Default::default(),
+        group_key: None,
         behind: None,
     };
     table.live_columns().map(field).collect()

@@ -166,10 +166,15 @@ impl Binder<'_> {
             && (outputs_aggregate || !self.has_limit);
         // After the outputs, as in PostgreSQL: a parameter gets its type where it is first met.
         let (mut filter, mut grouping) = (self.where_clause(filter)?, group);
+        let never_null = match select.filter.filter(|_| order.len() > 1 && group_by.is_empty()) {
+            Some(filter) => self.in_clause(Clause::WHERE, |binder| binder.compared_columns(filter))?,
+            None => Vec::new(),
+        };
         if let Some(having) = having.filter(|_| !grouping.is_empty() && self.has_inlets()) {
             self.copy_to_where(having, &mut filter)?;
         }
         self.fill_inlets(&mut from, &mut filter)?;
+        self.narrow_groups(&mut from)?;
         let (guard, locked) = (self.guard(&filter), std::mem::take(&mut self.joins.locked));
         let scope = self.scope();
         let (shows_order, generates) =
@@ -181,6 +186,7 @@ impl Binder<'_> {
         }
         let implied = if self.scopes.len() > 2 { self.implied_outside(&from, &filter) } else { None };
         let idle = if order.is_empty() { Vec::new() } else { self.idle_equalities() };
+        let walked = if order.is_empty() || !group_by.is_empty() || generates { None } else { self.walked() };
         self.joins.is_whole_statement &= !generates;
         self.speed_up_joins(from.iter_mut().chain([&mut filter]).collect())?;
         for skip in locked.iter().filter_map(super::locking::Locked::skip) {
@@ -191,7 +197,7 @@ impl Binder<'_> {
         }
         self.test_before_members(&mut from, select.filter)?;
         let has_keys = !grouping.is_empty();
-        let (order, distinct_on) = self.inlining(matched, |binder| {
+        let (mut order, distinct_on) = self.inlining(matched, |binder| {
             if let Some(having) = having {
                 let having = binder
                     .in_clause(Clause::Grouped("HAVING"), |binder| binder.condition(having, "HAVING"))?;
@@ -202,6 +208,18 @@ impl Binder<'_> {
             let on = on.collect::<Result<Vec<_>>>()?;
             Ok((order, on))
         })?;
+        order.iter_mut().for_each(|key| key.value.nullable &= !never_null.contains(&key.value.sql));
+        let scope = self.scope();
+        let walked =
+            walked.filter(|_| !scope.aggregated && !scope.windowed && !distinct && distinct_on.is_empty());
+        if let Some(walked) = &walked {
+            walked.order_behind_barrier(&mut from, &order);
+            if let Some(lookup) = walked.each_first_key(&order) {
+                filter = format!(" WHERE {lookup} AND ({})", filter.strip_prefix(" WHERE ").unwrap_or("1"));
+            }
+        }
+        let needs_merging =
+            walked.is_some_and(|it| it.needs_merging(&order)) && !self.volatility.is_volatile();
         for (equality, _) in
             idle.iter().filter(|(_, keys)| order.first().is_some_and(|it| keys.contains(&it.value.sql)))
         {
@@ -268,6 +286,11 @@ impl Binder<'_> {
                 && (!grouped || keys.contains(&field.value.sql))
         };
         self.open_inlets(&mut filter, &mut outputs, decides);
+        match (grouped, self.scope().windowed || !distinct_on.is_empty()) {
+            (true, false) => self.open_group_keys(&mut filter, &mut outputs, &keys),
+            (false, false) => self.hand_group_keys_on(&mut outputs),
+            (_, true) => {}
+        }
         let from = if from.is_empty() { String::new() } else { format!(" FROM {}", from.join(", ")) };
         let mut query = Query {
             at_most_one_row,
@@ -284,7 +307,11 @@ impl Binder<'_> {
             return Ok(single);
         }
         self.keeping_keys(Query { distinct, locked, ..query }, |binder, query| {
-            binder.arrange(query, distinct_on, order)
+            if needs_merging {
+                Ok(binder.merged_in_order(query, order))
+            } else {
+                binder.arrange(query, distinct_on, order)
+            }
         })
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::{
     Binder, Field, SQL_BYTES_PER_STEP, Typed,
+    barrier::has_barrier,
     joins::{Entry, Implied, alias, is_column, is_of, reads_a_row, replace_whole},
     volatile::FENCE,
 };
@@ -72,7 +73,13 @@ impl Binder<'_> {
     pub(super) fn look_at_ends(&self, outputs: &mut [Field]) -> bool {
         let [entry] = &self.joins.entries[..] else { return false };
         let calls = |it: &Field| it.value.sql.matches("min(").count() + it.value.sql.matches("max(").count();
-        if !entry.sql.starts_with('"') || !(2..=MOST_CONDITIONS).contains(&outputs.iter().map(calls).sum()) {
+        // Of partitions it scans for one too, but merges their orders.
+        let is_partitioned =
+            entry.table.is_some_and(|id| self.catalog.table(id).is_partitioned()) && !has_barrier(entry);
+        let least = if is_partitioned { 1 } else { 2 };
+        if !(entry.sql.starts_with('"') || is_partitioned)
+            || !(least..=MOST_CONDITIONS).contains(&outputs.iter().map(calls).sum())
+        {
             return false;
         }
         let ends =
@@ -87,7 +94,16 @@ impl Binder<'_> {
             !reads_a_row(&rest) && !others.iter().any(|other| rest.contains(other))
         });
         for output in outputs.iter_mut().filter(|_| are_ends) {
-            output.value.sql = with_each_end(output, &|end| format!("(SELECT {end} FROM {})", entry.sql));
+            output.value.sql = with_each_end(output, &|end| match end.split_at(3) {
+                (which, key) if is_partitioned => {
+                    let order = if which == "max" { "DESC" } else { "ASC" };
+                    format!(
+                        "(SELECT {key} FROM {} WHERE {key} NOT NULL ORDER BY 1 {order} LIMIT 1)",
+                        entry.sql
+                    )
+                }
+                _ => format!("(SELECT {end} FROM {})", entry.sql),
+            });
         }
         are_ends
     }

@@ -27,9 +27,9 @@ impl Query {
     pub(super) fn mark_outputs(&mut self, number: usize) {
         let hands_on = self.rest.contains(OPEN) || self.rest.contains(MEMBER);
         for (at, field) in self.outputs.iter_mut().enumerate() {
-            let sql = &mut field.value.sql;
+            let sql = &field.value.sql;
             if let Some(stand_in) = field.stand_in.filter(|_| hands_on || sql.contains('(')) {
-                *sql = format!("{OPEN}{number} {at} {stand_in} */{sql}{CLOSE}");
+                field.respell(format!("{OPEN}{number} {at} {stand_in} */{sql}{CLOSE}"));
             }
         }
     }

@@ -15,7 +15,7 @@ use super::{Binder, Field, Typed, clauses::Call, record::Record};
 use crate::{
     catalog::Catalog,
     objects::Declared,
-    plan::{Scalar, Slot},
+    plan::{Direct, Scalar, Slot},
     system::Alias,
     variables::{Datum, Shape, Use, Uses, Variables, unassigned},
 };
@@ -222,17 +222,66 @@ impl<'a> Binder<'a> {
         (fields, self.take(taking, Use::Presence(variable), Declared::plain(Type::Bool)).sql)
     }
 
+    pub(super) fn reads_of_variables(&self) -> usize {
+        self.variables.map_or(0, |it| it.uses.borrow().reads)
+    }
+
+    /// A call that needs only an element or the length of a variable's array gets just that. A loop over the array would
+    /// otherwise copy all of it in each turn. The array must have been read for this call alone.
+    pub(super) fn part_of_variable(&mut self, name: &str, arguments: &[Typed]) -> Option<Typed> {
+        // In a function's query one argument may be read in several places, and keys are matched by their SQL.
+        let taking = self.taking().filter(|_| !self.is_in_function && !self.inline_literals)?;
+        let [array, rest @ ..] = arguments else { return None };
+        let (Some(Direct::Slot(Slot::Argument(whole))), None) = (&array.direct, array.alias) else {
+            return None;
+        };
+        let (ty, mut uses) = (array.ty.element().filter(|it| !it.holds_records())?, taking.uses.borrow_mut());
+        let (Use::Value(_) | Use::Field(..)) = uses.arguments.get(*whole)? else { return None };
+        let (part, ty) = match (name, rest) {
+            ("cardinality", []) => (Use::Length(*whole, false), Type::Int4),
+            (
+                "array_length" | "array_upper",
+                [Typed { direct: Some(Direct::Constant(Value::Int(1))), ty: Type::Int4, .. }],
+            ) => (Use::Length(*whole, true), Type::Int4),
+            ("subscript", [Typed { direct: Some(subscript), .. }]) if is_offset(subscript) => {
+                let at = uses.subscripts.len();
+                uses.subscripts.push(subscript.clone());
+                (Use::Element(*whole, at), ty)
+            }
+            _ => return None,
+        };
+        uses.readers[*whole] -= 1;
+        drop(uses);
+        Some(self.take(taking, part, Declared::plain(ty)))
+    }
+
     fn take(&mut self, taking: &Taking, wanted: Use, Declared { ty, typmod, domain }: Declared) -> Typed {
-        let arguments = &mut taking.uses.borrow_mut().arguments;
+        let Uses { arguments, readers, reads, .. } = &mut *taking.uses.borrow_mut();
         account::charge(arguments.len() / 8);
         let at = arguments.iter().position(|own| *own == wanted).unwrap_or(arguments.len());
         if at == arguments.len() {
             arguments.push(wanted);
+            readers.push(0);
             self.parameters.push(ty);
         }
+        readers[at] += 1;
+        *reads += 1;
         // A record's modifier means something only in the statement that made it.
         let typmod = if ty.holds_records() { Typmod::NONE } else { typmod };
         Typed::slot(Slot::Argument(at), ty).known_as(Declared { ty, typmod, domain })
+    }
+}
+
+/// Whether it only adds and subtracts variables and constants, so that it may be worked out even where it is not needed.
+fn is_offset(subscript: &Direct) -> bool {
+    match subscript {
+        Direct::Constant(_) | Direct::Slot(Slot::Argument(_)) => true,
+        Direct::Call(function, operands) => {
+            ["+", "-"].contains(&function.name)
+                && function.args.iter().all(|it| it.is_integer())
+                && operands.iter().all(is_offset)
+        }
+        _ => false,
     }
 }
 

@@ -187,6 +187,7 @@ impl Binder<'_> {
                     }
                 }
                 self.note_condition(&mut condition);
+                steady.extend(self.implied_predicates());
                 if let Some(noted) = self.joins.conditions.last_mut().filter(|it| it.sql.contains("SELECT "))
                 {
                     noted.searches = conjunct.has(|part| match part {

@@ -571,6 +571,7 @@ impl<'a> Binder<'a> {
         let ((mut filter, (assigned, values)), _) = self.within(scope, |binder| {
             let mut filter = binder.where_clause(filter)?;
             binder.fill_inlets(&mut from, &mut filter)?;
+            binder.narrow_groups(&mut from)?;
             Ok((filter, binder.assignments(&changed, assignments)?))
         })?;
         self.speed_up_joins(from.iter_mut().chain([&mut filter]).collect())?;

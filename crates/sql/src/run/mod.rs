@@ -205,7 +205,7 @@ impl<'a> Runner<'a> {
 
     /// Most operands are leaves, which are spared the call.
     #[inline]
-    fn direct(self, direct: &Direct, inputs: Inputs<'a>) -> Result<Value> {
+    pub fn direct(self, direct: &Direct, inputs: Inputs<'a>) -> Result<Value> {
         match direct {
             Direct::Constant(value) => value.copy(),
             Direct::Slot(slot) => self.slot(*slot, inputs).1.copy(),

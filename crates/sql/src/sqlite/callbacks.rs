@@ -392,9 +392,19 @@ fn quantify(operator: &Function, call: &Call, context: &mut Context) -> Result<B
 }
 
 fn generate(generators: &Resolved<SetFunction>, call: &Call, context: &mut Context) -> Result<String> {
-    let (mut at, mut types, mut columns) = (0, Vec::new(), Vec::new());
+    // In a join's inner loop, SQLite asks for the same rows again and again.
+    let name = locks::hash(0, cells(call, 0)?.into_iter());
+    if let Some((_, _, rows)) = context.shelf.generated.iter().find(|it| it.0 == name && is_same(call, &it.1))
+    {
+        return Ok(context::list(rows.clone()));
+    }
+    let is_repeated = context.shelf.asked.contains(&name);
+    context.shelf.asked.rotate_right(1);
+    context.shelf.asked[0] = name;
+    let (mut at, mut types, mut columns, mut may_keep) = (0, Vec::new(), Vec::new(), is_repeated);
     while at < call.len() {
         let function = generators.get(call.get_raw(at))?;
+        may_keep &= function.volatility == Volatility::Immutable;
         if reads_zone(&function) {
             context.note_zone_read()?;
         }
@@ -406,10 +416,22 @@ fn generate(generators: &Resolved<SetFunction>, call: &Call, context: &mut Conte
     loop {
         let row = columns.iter_mut().map(|column| column.next().transpose()).collect::<Result<Vec<_>>>()?;
         if row.iter().all(Option::is_none) {
-            return Ok(context::list(first..context.shelf.rows.len()));
+            let rows = first..context.shelf.rows.len();
+            if may_keep {
+                let given = (0..call.len())
+                    .map(|at| held(call, at).map_err(super::failure))
+                    .collect::<Result<_>>()?;
+                context.shelf.generated.truncate(context.shelf.asked.len() - 1);
+                context.shelf.generated.insert(0, (name, given, rows.clone()));
+            }
+            return Ok(context::list(rows));
         }
         context.shelve_values(&types, &row.into_iter().map(Option::unwrap_or_default).collect::<Vec<_>>())?;
     }
+}
+
+fn is_same(call: &Call, arguments: &[Held]) -> bool {
+    (0..call.len()).map(|at| call.get_raw(at)).eq(arguments.iter().map(ValueRef::from))
 }
 
 struct Fold {

@@ -317,6 +317,10 @@ pub struct Shelf {
     /// For `pg_stat_progress_create_index`.
     pub builds: Vec<crate::define::online::Shown>,
     pub(super) parsed: super::parsed::Parsed,
+    /// The hashes of the latest calls of set-returning functions.
+    pub(super) asked: [u64; 8],
+    /// For those that came twice: the hash, the arguments and the handles of the rows.
+    pub(super) generated: Vec<(u64, Vec<Held>, Range<usize>)>,
     /// Why a collation could not order two cells.
     pub disorder: Option<SqlError>,
 }

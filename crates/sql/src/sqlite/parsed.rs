@@ -6,7 +6,9 @@ use values::{Result, Type, Value};
 use super::read;
 
 const MOST_CELLS: usize = 8;
-const MOST_BYTES: usize = 4 << 10;
+const MOST_BYTES: usize = 1 << 20;
+/// A shorter document is parsed again as quickly as it is kept.
+const LEAST_DOCUMENT_BYTES: usize = 512;
 
 /// The one that was used last is last.
 #[derive(Default)]
@@ -14,7 +16,7 @@ pub struct Parsed(Vec<(Type, Vec<u8>, Value)>);
 
 impl Parsed {
     pub fn is_for(ty: Type) -> bool {
-        ty == Type::Interval || ty.is_array() || ty.subtype().is_some()
+        matches!(ty, Type::Interval | Type::Jsonb) || ty.is_array() || ty.subtype().is_some()
     }
 
     /// Gives `work` the values of two cells.
@@ -35,6 +37,9 @@ impl Parsed {
     /// With its text, if it is worth keeping.
     fn take(&mut self, (ty, cell): (Type, ValueRef)) -> Result<(Option<Vec<u8>>, Value)> {
         let text = match cell {
+            ValueRef::Text(text) if ty == Type::Jsonb && text.len() < LEAST_DOCUMENT_BYTES => {
+                return Ok((None, read(ty, cell)?));
+            }
             ValueRef::Text(text) if text.len() <= MOST_BYTES && Self::is_for(ty) => text,
             _ => return Ok((None, read(ty, cell)?)),
         };

@@ -151,7 +151,7 @@ impl<'a> Frame<'a> {
             );
             return Err(SqlError::new(SqlState::NOT_SUPPORTED, message).with_hint("Declare it VOLATILE."));
         }
-        let arguments = prepared.uses.arguments.iter().map(|it| it.read(data)).collect::<Result<Row>>()?;
+        let arguments = prepared.uses.read(data)?;
         crate::permit::check_plan(self.connection, plan)?;
         if plan.calls != Calls::Exact {
             rows = rows.finished();
@@ -262,16 +262,12 @@ impl<'a> Frame<'a> {
             }
             // It touches no table, and so needs none of what surrounds a statement.
             (Meaning::Column, Work::Steps(_, Step::Late(Late { rows: None, outputs })))
-                if !plan.writes
-                    && !plan.is_random
-                    && plan.call_sites == 0
-                    && matches!(outputs[0], Scalar::Direct(_)) =>
+                if plan.is_plain_expression() && matches!(outputs[0], Scalar::Direct(_)) =>
             {
                 if !plan.demands.needs.is_empty() {
                     crate::permit::check_plan(self.connection, plan)?;
                 }
-                let arguments =
-                    prepared.uses.arguments.iter().map(|it| it.read(&self.data)).collect::<Result<Row>>()?;
+                let arguments = prepared.uses.read(&self.data)?;
                 let runner =
                     Runner { connection: self.connection, arguments: &arguments, types: &plan.parameters };
                 return Ok(Datum::Scalar(shape.fields[0].1, runner.value(&outputs[0], Inputs::default())?));

@@ -6,21 +6,22 @@ use syntax::{
     plpgsql::{Action, Block, Into, Place, Rows, Sql, Statement, Typing, Var},
     refuse,
 };
-use values::{Coercion, Result, SqlError, SqlState, Type, Value, fail};
+use values::{Coercion, Result, SqlError, SqlState, Type, Typmod, Value, fail};
 
 use super::{
     assign::{check_structure, conform, convert, to_scalar},
     compile::Compiled,
     frame::{Frame, Outcome},
     pause::Turn,
+    prepare::Meaning,
 };
 use crate::{
     Command,
     objects::Declared,
-    plan::{Late, Step, Work},
-    run::{Collected, Row},
+    plan::{Direct, Late, Scalar, Slot, Step, Work},
+    run::{Collected, Inputs, Row, Runner},
     steering::Awaited,
-    variables::{Datum, Shape, unassigned},
+    variables::{Datum, Shape, Use, unassigned},
 };
 
 const STEPS_PER_STATEMENT: usize = 5;
@@ -100,6 +101,7 @@ impl<'a> Frame<'a> {
             Action::ReturnNext(value) => self.give(*value)?,
             Action::ReturnQuery(query) => self.give_rows(query)?,
             Action::ReturnRowsOf(sql) => return self.give_rows(&Rows::Written(*sql)).map(|()| Flow::Return),
+            Action::Assign(Place(variable, None), None, value) if self.append(*variable, *value)? => {}
             Action::Assign(place, None, value) => self.put(place, self.evaluate(*value)?)?,
             Action::Assign(place, Some(subscript), value) => self.put_element(place, *subscript, *value)?,
             Action::Raise(raise) => self.raise(raise)?,
@@ -259,6 +261,48 @@ impl<'a> Frame<'a> {
         let (connection, Some(_)) = (self.connection, &place.1) else { return self.set(place.0, datum) };
         let ((from, value), (to, cell)) = (to_scalar(connection, datum)?, self.cell(place)?);
         convert(connection, from, value, to).map(|value| *cell = value)
+    }
+
+    /// `ids := ids || id` adds to the array where it is. False for any other assignment.
+    #[inline(never)]
+    fn append(&mut self, variable: Var, sql: Sql) -> Result<bool> {
+        let Datum::Scalar(Declared { ty, typmod: Typmod::NONE, domain: None }, Value::Array(_)) =
+            self.data[variable]
+        else {
+            return Ok(false);
+        };
+        if self.compiled.program.fragments[sql].variable.is_some() {
+            return Ok(false);
+        }
+        let prepared = self.prepare(sql)?;
+        let (plan, uses) = (&prepared.plan, &prepared.uses);
+        let (Work::Steps(_, Step::Late(Late { rows: None, outputs })), Meaning::Column) =
+            (&plan.work, &prepared.meaning)
+        else {
+            return Ok(false);
+        };
+        let [Scalar::Direct(Direct::Call(function, operands))] = &outputs[..] else { return Ok(false) };
+        let [Direct::Slot(Slot::Argument(whole)), added] = &operands[..] else { return Ok(false) };
+        if !["||", "array_append", "array_cat"].contains(&function.name)
+            || (function.args[0], function.result) != (ty, ty)
+            || (uses.arguments[*whole] != Use::Value(variable) || uses.readers[*whole] != 1)
+            || (!plan.is_plain_expression() || !plan.demands.needs.is_empty())
+        {
+            return Ok(false);
+        }
+        let arguments = uses.read_without(Some(*whole), &self.data)?;
+        let runner = Runner { connection: self.connection, arguments: &arguments, types: &plan.parameters };
+        let added = runner.direct(added, Inputs::default())?;
+        let Datum::Scalar(_, Value::Array(items)) = &mut self.data[variable] else {
+            unreachable!("it was matched above")
+        };
+        account::afford(added.size())?;
+        match added {
+            Value::Array(more) => items.extend(more),
+            Value::Null if function.args[1] == ty => {}
+            item => items.push(item),
+        }
+        Ok(true)
     }
 
     #[inline(never)]

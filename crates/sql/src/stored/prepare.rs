@@ -148,7 +148,7 @@ impl Prepared {
                 .iter()
                 .map(|(name, shape)| (name, shape))
                 .eq(transitions.iter().map(|it| (&it.name, &it.shape)))
-            && self.uses.types.iter().all(|(variable, null)| data[*variable].has_type_of(null))
+            && self.uses.fits(data)
     }
 }
 

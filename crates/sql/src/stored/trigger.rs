@@ -78,8 +78,7 @@ impl Firing<'_> {
         let running = context.running();
         let own = running.overlap.innermost();
         if is_ahead || !own.verdicts.is_empty() {
-            let given =
-                prepared.uses.arguments.iter().map(|it| it.read(&frame.data)).collect::<Result<Row>>()?;
+            let given = prepared.uses.read(&frame.data)?;
             key = postcard::to_stdvec(&(trigger.id, self.table.id, given, &running.settings))
                 .expect("plain data serializes");
             if let Some(verdict) = own.verdicts.get(&key) {

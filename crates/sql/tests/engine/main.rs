@@ -2,6 +2,7 @@
 
 mod bulk;
 mod caches;
+mod cliffs;
 mod crashes;
 mod heaps;
 mod in_place;
