@@ -73,6 +73,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | bucket | [Deletes go a hundred keys at a time](deleting-in-small-batches.md) | current |
 | bucket | [One scheduler for the bucket, and writers who wait for it](flow-control.md) | current |
 | bucket | [Large transactions go round the log](round-the-log.md) | current |
+| bucket | [Living with DNS, keys that end, and a bucket that checks the date](the-habits-of-real-buckets.md) | current |
 | bucket | [Two windows, and no wait that a measurement can stretch](two-windows.md) | current |
 | bucket | [The batch window, log depth and resends](window-depth-and-resends.md) | current |
 | bucket | [When to send a bucket request again](resending-overdue-requests.md) | replaced |

@@ -1,9 +1,9 @@
 //! How to reach a bucket: the `AWS_*` variables, and the profile that fills in what they leave out.
 
-use std::{collections::BTreeMap, io::ErrorKind, path::PathBuf};
+use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use configparser::ini::Ini;
+use anyhow::{Result, ensure};
+use stores::Profile;
 
 const KEY_ID: &str = "AWS_ACCESS_KEY_ID";
 const SECRET: &str = "AWS_SECRET_ACCESS_KEY";
@@ -12,7 +12,19 @@ const PROFILE: &str = "AWS_PROFILE";
 /// How the names of the variables begin that say one thing in several ways. We write the first.
 const ENDPOINT: &[&str] = &["AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
 const REGION: &[&str] = &["AWS_REGION", "AWS_DEFAULT_REGION"];
-const IDENTITY: &[&str] = &[KEY_ID, SECRET, TOKEN, "AWS_TOKEN", "AWS_WEB_IDENTITY"];
+const IDENTITY: &[&str] = &[KEY_ID, SECRET, TOKEN, "AWS_TOKEN", "AWS_WEB_IDENTITY", PROFILE];
+const KMS_KEY: &str = "AWS_SSE_KMS_KEY_ID";
+const ENCRYPTION: &[&str] = &["AWS_SERVER_SIDE_ENCRYPTION", "AWS_SSE_"];
+/// The settings of a profile that stand for variables.
+const SETTINGS: [(&str, &str); 4] = [
+    ("region", REGION[0]),
+    ("endpoint_url", ENDPOINT[0]),
+    ("ca_bundle", "AWS_CA_BUNDLE"),
+    ("use_fips_endpoint", "AWS_USE_FIPS_ENDPOINT"),
+];
+/// A profile with any of these says who we are.
+const KEY_SOURCES: [&str; 3] = ["aws_access_key_id", "role_arn", "credential_process"];
+const LOGINS: [&str; 3] = ["sso_session", "sso_start_url", "login_session"];
 
 #[derive(Clone, Default)]
 pub struct Variables(pub BTreeMap<String, String>);
@@ -51,6 +63,9 @@ pub struct Elsewhere {
         requires = "to_access_key_id"
     )]
     to_session_token: Option<String>,
+    /// The KMS key that encrypts the target [default: the source's, but in another region or at another endpoint the bucket's own default]
+    #[arg(long, env = "BUCKETBOUND_TO_KMS_KEY_ID", value_name = "KEY")]
+    to_kms_key_id: Option<String>,
 }
 
 impl Variables {
@@ -60,15 +75,16 @@ impl Variables {
     }
 
     /// As in AWS's own tools, a variable comes before the profile, and that before the machine's role.
+    /// Afterwards `AWS_PROFILE` is set only if the keys are to come from that.
     fn with_profile(mut self) -> Result<Self> {
         // Compose files and CI pass on an unset variable as an empty one.
         self.0.retain(|_, value| !value.is_empty());
-        let name = self.0.get(PROFILE);
+        let name = self.0.remove(PROFILE);
         // Whoever gives keys and names no profile has said all that there is to say.
         if name.is_none() && self.has(IDENTITY) {
             return Ok(self);
         }
-        Ok(self.profile(name.map(String::as_str), !self.has(IDENTITY))?.beneath(self))
+        Ok(self.profile(name.as_deref(), !self.has(IDENTITY))?.beneath(self))
     }
 
     pub fn at(self, endpoint: &str) -> Self {
@@ -76,25 +92,40 @@ impl Variables {
     }
 
     pub fn elsewhere(mut self, to: Elsewhere) -> Result<Self> {
+        let place = |it: &Self| [REGION, ENDPOINT].map(|starts| it.value(starts).cloned());
+        let (home, encryption) = (place(&self), self.0.get(ENCRYPTION[0]).cloned());
         if let Some(name) = &to.to_profile {
             let profile = self.profile(Some(name), true)?;
             self = self.beneath(profile);
         }
-        Ok(self.beneath(Self::of([
+        self = self.beneath(Self::of([
             (REGION[0], to.to_region),
             (ENDPOINT[0], to.to_endpoint),
             (KEY_ID, to.to_access_key_id),
             (SECRET, to.to_secret_access_key),
             (TOKEN, to.to_session_token),
-        ])))
+        ]));
+        // A KMS key belongs to one region, but an alias may name a key in each.
+        if place(&self) != home && self.0.get(KMS_KEY).is_some_and(|key| !key.starts_with("alias/")) {
+            self.0.retain(|name, _| !ENCRYPTION.iter().any(|start| name.starts_with(start)));
+        }
+        if let Some(key) = to.to_kms_key_id {
+            let kind = encryption.filter(|kind| kind.starts_with("aws:kms")).unwrap_or("aws:kms".into());
+            self.0.extend([(ENCRYPTION[0].into(), kind), (KMS_KEY.into(), key)]);
+        }
+        Ok(self)
     }
 
     fn of<const N: usize>(values: [(&str, Option<String>); N]) -> Self {
         Self(values.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect())
     }
 
+    fn value(&self, starts: &[&str]) -> Option<&String> {
+        self.0.iter().rfind(|(name, _)| starts.iter().any(|start| name.starts_with(start))).map(|it| it.1)
+    }
+
     fn has(&self, starts: &[&str]) -> bool {
-        self.0.keys().any(|name| starts.iter().any(|start| name.starts_with(start)))
+        self.value(starts).is_some()
     }
 
     /// Whatever `above` speaks of, it says alone: one key must not go out with another's token.
@@ -109,48 +140,22 @@ impl Variables {
     /// A profile that is named must exist. The default one need not.
     fn profile(&self, named: Option<&str>, needs_identity: bool) -> Result<Self> {
         let name = named.unwrap_or("default");
-        let mut config = self.section("AWS_CONFIG_FILE", "config", &format!("profile {name}"))?;
-        if name == "default" && config.is_none() {
-            config = self.section("AWS_CONFIG_FILE", "config", name)?;
+        let wanted = [&SETTINGS.map(|it| it.0)[..], &KEY_SOURCES, &LOGINS].concat();
+        let settings = Profile::new(name, &self.0).settings(&wanted).map_err(anyhow::Error::msg)?;
+        ensure!(named.is_none() || settings.is_some(), "there is no AWS profile {name}");
+        let settings = settings.unwrap_or_default();
+        let has_any = |names: &[&str]| names.iter().any(|name| settings.contains_key(name));
+        ensure!(
+            !(needs_identity && has_any(&LOGINS)),
+            "the AWS profile {name} gets its keys from a login, which is not supported. Use a profile that has \
+             `credential_process = aws configure export-credentials --profile {name}`"
+        );
+        let mut variables =
+            Self::of(SETTINGS.map(|(setting, variable)| (variable, settings.get(setting).cloned())));
+        if needs_identity && has_any(&KEY_SOURCES) {
+            variables.0.insert(PROFILE.into(), name.into());
         }
-        let credentials = self.section("AWS_SHARED_CREDENTIALS_FILE", "credentials", name)?;
-        ensure!(
-            named.is_none() || config.is_some() || credentials.is_some(),
-            "there is no AWS profile {name}"
-        );
-        let settings = Self(config.into_iter().chain(credentials).flat_map(|section| section.0).collect());
-        let is_indirect = settings.has(&["role_arn", "sso_", "credential_process", "login_session"]);
-        ensure!(
-            !(is_indirect && needs_identity && named.is_some()),
-            "the AWS profile {name} gets its keys from a role, a login or a program, which is not supported. \
-             Run: eval \"$(aws configure export-credentials --profile {name} --format env)\""
-        );
-        let get = |key: &str| settings.0.get(key).cloned();
-        let key = |variable: &'static str| (variable, get(&variable.to_lowercase()).filter(|_| !is_indirect));
-        Ok(Self::of([
-            (REGION[0], get("region")),
-            (ENDPOINT[0], get("endpoint_url")),
-            key(KEY_ID),
-            key(SECRET),
-            key(TOKEN),
-        ]))
-    }
-
-    fn section(&self, variable: &str, file: &str, heading: &str) -> Result<Option<Self>> {
-        let usual = || Some(PathBuf::from_iter([self.0.get("HOME")?, ".aws", file]));
-        let Some(path) = self.0.get(variable).map(PathBuf::from).or_else(usual) else { return Ok(None) };
-        let text = match std::fs::read_to_string(&path) {
-            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) => {
-                return Ok(None);
-            }
-            text => text.with_context(|| format!("cannot read {}", path.display()))?,
-        };
-        let mut ini = Ini::new_cs();
-        // A secret may have any character in it.
-        ini.set_inline_comment_symbols(Some(&[]));
-        let mut sections = ini.read(text).map_err(|error| anyhow!("{}: {error}", path.display()))?;
-        let valued = |(key, value): (String, Option<String>)| Some((key.to_lowercase(), value?));
-        Ok(sections.remove(heading).map(|section| Self(section.into_iter().filter_map(valued).collect())))
+        Ok(variables)
     }
 }
 
@@ -163,7 +168,7 @@ mod tests {
         let home = tempfile::tempdir()?;
         std::fs::create_dir(home.path().join(".aws"))?;
         let config = "[default]\r\nregion = r0\r\n# note\r\n[profile far]\r\nregion=r1\r\nendpoint_url = e1\r\n\
-                      [profile staff]\r\nsso_session = s\r\n";
+                      [profile staff]\r\nsso_session = s\r\n[profile bare]\r\nca_bundle = c\r\n";
         let credentials = "[default]\naws_access_key_id = k0\naws_secret_access_key = s0\naws_session_token = t0\n\
                            [far]\naws_access_key_id = k1\naws_secret_access_key = s#1;=\n";
         std::fs::write(home.path().join(".aws/config"), config)?;
@@ -171,7 +176,7 @@ mod tests {
         let given = variables.split(' ').filter_map(|it| it.split_once('='));
         let mut given = Variables(given.map(|(name, value)| (format!("AWS_{name}"), value.into())).collect());
         given.0.insert("HOME".into(), home.path().display().to_string());
-        let resolved = given.with_profile()?.elsewhere(to)?.0.into_iter().filter(|(name, _)| name != PROFILE);
+        let resolved = given.with_profile()?.elsewhere(to)?.0.into_iter();
         let spell = |(name, value): (String, String)| Some(format!("{}={value}", name.strip_prefix("AWS_")?));
         Ok(Vec::from_iter(resolved.filter_map(spell)).join(" "))
     }
@@ -179,18 +184,13 @@ mod tests {
     #[test]
     fn a_profile_fills_in_what_the_variables_leave_out() -> Result<()> {
         for (given, expected) in [
-            ("", "ACCESS_KEY_ID=k0 REGION=r0 SECRET_ACCESS_KEY=s0 SESSION_TOKEN=t0"),
+            ("", "PROFILE=default REGION=r0"),
             ("ACCESS_KEY_ID=k SECRET_ACCESS_KEY=s", "ACCESS_KEY_ID=k SECRET_ACCESS_KEY=s"),
             ("PROFILE=default ACCESS_KEY_ID=k", "ACCESS_KEY_ID=k REGION=r0"),
-            (
-                "PROFILE=far SESSION_TOKEN=",
-                "ACCESS_KEY_ID=k1 ENDPOINT_URL=e1 REGION=r1 SECRET_ACCESS_KEY=s#1;=",
-            ),
+            ("PROFILE=far SESSION_TOKEN=", "ENDPOINT_URL=e1 PROFILE=far REGION=r1"),
+            ("PROFILE=bare", "CA_BUNDLE=c"),
             ("PROFILE=staff ACCESS_KEY_ID=k", "ACCESS_KEY_ID=k"),
-            (
-                "PROFILE=far DEFAULT_REGION=r",
-                "ACCESS_KEY_ID=k1 DEFAULT_REGION=r ENDPOINT_URL=e1 SECRET_ACCESS_KEY=s#1;=",
-            ),
+            ("PROFILE=far DEFAULT_REGION=r", "DEFAULT_REGION=r ENDPOINT_URL=e1 PROFILE=far"),
         ] {
             assert_eq!(resolve(given, Elsewhere::default())?, expected, "{given}");
         }
@@ -207,10 +207,23 @@ mod tests {
         let source = "ACCESS_KEY_ID=k SECRET_ACCESS_KEY=s SESSION_TOKEN=t ENDPOINT_URL_S3=e DEFAULT_REGION=r";
         let to =
             Elsewhere { to_profile: Some("far".into()), to_region: Some("r2".into()), ..Default::default() };
-        assert_eq!(
-            resolve(source, to)?,
-            "ACCESS_KEY_ID=k1 ENDPOINT_URL=e1 REGION=r2 SECRET_ACCESS_KEY=s#1;="
-        );
+        assert_eq!(resolve(source, to)?, "ENDPOINT_URL=e1 PROFILE=far REGION=r2");
+        Ok(())
+    }
+
+    #[test]
+    fn a_kms_key_stays_in_its_region() -> Result<()> {
+        let (start, kms) = ("ACCESS_KEY_ID=k REGION", "SERVER_SIDE_ENCRYPTION=aws:kms SSE_KMS_KEY_ID");
+        for (key, region, own, expected) in [
+            ("arn", "r0", None, format!("{start}=r0 {kms}=arn")),
+            ("arn", "r1", None, format!("{start}=r1")),
+            ("arn", "r1", Some("own"), format!("{start}=r1 {kms}=own")),
+            ("alias/a", "r1", None, format!("{start}=r1 {kms}=alias/a")),
+        ] {
+            let (to_region, to_kms_key_id) = (Some(region.into()), own.map(Into::into));
+            let to = Elsewhere { to_region, to_kms_key_id, ..Default::default() };
+            assert_eq!(resolve(&format!("{start}=r0 {kms}={key}"), to)?, expected);
+        }
         Ok(())
     }
 }

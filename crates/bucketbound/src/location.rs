@@ -107,7 +107,7 @@ async fn expect_digests(host: &Host, server: &S3Store) -> anyhow::Result<()> {
     if join_all(uploads).await.iter().any(|upload| matches!(upload, Some(Ok(())))) {
         host.timeout(PATIENCE, server.delete(keys)).await;
         bail!(
-            "the bucket checks no digest: it stored an upload with a wrong bit. It must check signatures, and \
+            "the bucket checks no digest: it stored an upload with a wrong bit. It must check signatures or x-amz-checksum-sha256, and \
              x-amz-checksum-crc64nvme if AWS_UNSIGNED_PAYLOAD or AWS_SKIP_SIGNATURE is set"
         );
     }

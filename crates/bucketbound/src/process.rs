@@ -86,8 +86,8 @@ impl Args {
         // Such seals hide a live term's decisions. The command reports damage itself, once it knows that the bucket stood still.
         let unsure = if rehearses { "protocol::commit::resolver=off," } else { "" };
         // The local bucket's S3 library logs every 404 as an error.
-        let filter =
-            EnvFilter::try_new(format!("s3s=off,{unsure}{}", self.log)).context("bad --log filter")?;
+        let filter = EnvFilter::try_new(format!("s3s=off,aws_config=error,{unsure}{}", self.log))
+            .context("bad --log filter")?;
         let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(logging::Logs);
         match self.log_format {
             LogFormat::Text => logger.with_ansi(stderr().is_terminal()).init(),

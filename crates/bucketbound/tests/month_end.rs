@@ -36,6 +36,11 @@ fn a_killed_node_and_then_the_loss_of_every_cache_lose_nothing() {
 }
 
 #[test]
+fn a_killed_node_loses_nothing_in_a_bucket_that_has_tls_signatures_short_connections_and_a_slow_server() {
+    bench("--secure-bucket --requests-per-connection 100 --slow-connections 5 --fault kill@1s --cold");
+}
+
+#[test]
 fn payouts_go_on_beside_a_noisy_merchant() {
     let report = bench("--style prepared --parties 10 --runaway --flood 8");
     let runaway = report.stages[0].runaway.as_ref().unwrap();

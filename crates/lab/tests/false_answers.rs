@@ -85,6 +85,25 @@ async fn a_failure_with_status_200_fails_any_request() {
 }
 
 #[tokio::test]
+async fn a_delete_fares_as_its_keys_do_however_they_are_spelt() {
+    let delete = async |code: &'static str| {
+        let error = format!("<Error><Key>prefix%2Fanother</Key><Code>{code}</Code></Error>");
+        let deleted = "<Deleted><Key>prefix/one</Key></Deleted>";
+        let store =
+            answering(move |_| format!("<DeleteResult>{deleted}{error}{deleted}</DeleteResult>")).await;
+        store.delete(vec!["one".into(), "another".into()]).await
+    };
+    assert!(
+        matches!(delete("AccessDenied").await, Err(Fault::Refused(why)) if why.contains("cannot delete"))
+    );
+    assert!(matches!(delete("InternalError").await, Err(Fault::Unknown(_))));
+    assert!(matches!(delete("SlowDown").await, Err(Fault::Throttled)));
+    assert!(delete("NoSuchKey").await.is_ok());
+    assert!(answering(|_| "<DeleteResult/>".into()).await.delete(vec!["one".into()]).await.is_ok());
+    assert!(answering(|_| listing(&[], LAST)).await.delete(vec!["one".into()]).await.is_err());
+}
+
+#[tokio::test]
 async fn keys_that_we_could_not_have_written_neither_fail_a_listing_nor_end_it() {
     let more = "<IsTruncated>true</IsTruncated><NextContinuationToken>2</NextContinuationToken>";
     let store = answering(move |query| match query.contains("continuation-token=2") {

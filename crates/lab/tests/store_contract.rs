@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use bucket::{Bucket, Store};
 use host::Host;
 use lab::{
-    bucket::{Args, Faults, Server, variables},
+    bucket::{Args, Capacity, Faults, Server, secure_variables, variables},
     cluster::{Cluster, Options, Storage},
 };
 use stores::{Latency, MemoryStore, S3Store, Striped};
@@ -25,6 +25,40 @@ async fn local(faults: Faults) -> bucket::Counts {
     server.control().set_faults(None, faults).await.unwrap();
     let store = S3Store::with_variables("s3://test/prefix", variables(&server.url(), "client")).unwrap();
     contract(store).await.counts()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_secure_local_bucket_that_closes_its_connections() {
+    let dir = tempfile::tempdir().unwrap();
+    let capacity = Capacity { secure_bucket: true, requests_per_connection: Some(10), ..Capacity::ABSENT };
+    let server = Server::start(Args { capacity, ..Args::new(dir.path(), QUICK) }).await.unwrap();
+    let open = |changes: &[(&str, Option<&str>)]| {
+        let mut variables = secure_variables(&server.url(), "client", dir.path());
+        for &(name, value) in changes {
+            variables.remove(name);
+            variables.extend(value.map(|value| (name.to_owned(), value.to_owned())));
+        }
+        S3Store::with_variables("s3://test/pre fix+ü", variables)
+    };
+    assert_eq!(contract(open(&[]).unwrap()).await.counts().failed, 0);
+    let probe = async |change| Bucket::new(Host::real(), Arc::new(open(&[change])?)).probe().await;
+    for sound in [
+        ("AWS_UNSIGNED_PAYLOAD", "true"),
+        ("AWS_CHECKSUM_ALGORITHM", "crc64nvme"),
+        ("AWS_SESSION_TOKEN", "t/+="),
+    ] {
+        assert_eq!(probe((sound.0, Some(sound.1))).await, Ok(()), "{sound:?}");
+    }
+    for (change, expected) in [
+        (("AWS_SECRET_ACCESS_KEY", Some("wrong")), "SignatureDoesNotMatch"),
+        (("AWS_SESSION_TOKEN", Some("cut\nshort")), "cannot sign a request"),
+        (("AWS_CA_BUNDLE", None), "name that in AWS_CA_BUNDLE"),
+        (("AWS_CA_BUNDLE", Some("/dev/null")), "must hold certificates"),
+    ] {
+        let complaint =
+            tokio::time::timeout(Duration::from_secs(30), probe(change)).await.unwrap().unwrap_err();
+        assert!(complaint.contains(expected), "{complaint}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

@@ -1,8 +1,9 @@
-//! A damaged upload, a wrong setting, a listing out of order and a failing issuer of credentials, each on loopback.
+//! A damaged upload, a wrong setting, a listing out of order and credentials that fail or end, each on loopback.
 
 mod proxy;
 
 use std::{
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU32, Ordering::SeqCst},
@@ -15,6 +16,7 @@ use bytes::Bytes;
 use host::Host;
 use hyper::Request;
 use lab::bucket::variables;
+use parking_lot::Mutex;
 use proxy::{Proxied, answer, error, serve};
 use stores::S3Store;
 use tokio::time::timeout;
@@ -149,4 +151,131 @@ async fn requests_go_on_while_credentials_cannot_be_renewed() {
         write_until(&LAST_USED, 4).await;
     };
     timeout(Duration::from_secs(60), story).await.expect("new credentials come into use");
+}
+
+fn header<'a>(request: &'a Request<Bytes>, name: &str) -> &'a str {
+    request.headers().get(name).map_or("", |value| value.to_str().unwrap())
+}
+
+#[tokio::test]
+async fn a_bucket_with_object_lock_takes_our_uploads() {
+    let locked = Proxied::start(|request| {
+        let is_summed = request.headers().keys().any(|name| name.as_str().starts_with("x-amz-checksum-"));
+        (request.method() == "PUT" && !is_summed).then(|| error(400, "InvalidRequest"))
+    });
+    assert_eq!(locked.await.bucket(&[]).probe().await, Ok(()));
+}
+
+#[tokio::test]
+async fn requests_are_signed_by_the_buckets_clock_whichever_way_it_leaps() {
+    static DATE: Mutex<[&str; 2]> = Mutex::new(["", ""]);
+    let proxied = Proxied::start(|request| {
+        let [signed, answered] = *DATE.lock();
+        let mut refusal = error(403, "RequestTimeTooSkewed");
+        refusal.headers_mut().insert("date", answered.parse().unwrap());
+        (!header(request, "x-amz-date").starts_with(signed)).then_some(refusal)
+    })
+    .await;
+    let store = S3Store::with_variables("s3://test/prefix", variables(&proxied.url, "client")).unwrap();
+    for date in
+        [["20300101T00", "Tue, 01 Jan 2030 00:10:00 GMT"], ["20200101T00", "Wed, 01 Jan 2020 00:10:00 GMT"]]
+    {
+        *DATE.lock() = date;
+        store.put("key", "body".into()).await.unwrap();
+    }
+}
+
+/// A store whose keys come from the profile `ledger` in this folder. Everything that it could ask is at `url`.
+fn with_profile(url: &str, dir: &Path) -> S3Store {
+    let home = dir.to_str().unwrap();
+    let variables = [
+        ("AWS_ENDPOINT_URL", url),
+        ("AWS_METADATA_ENDPOINT", url),
+        ("AWS_PROFILE", "ledger"),
+        ("HOME", home),
+        ("AWS_PROXY_URL", url),
+        ("AWS_PROXY_EXCLUDES", "127.0.0.1"),
+    ];
+    S3Store::with_variables("s3://test/prefix", variables.map(|(name, it)| (name.into(), it.into()))).unwrap()
+}
+
+fn write_profiles(dir: &Path, file: &str, text: &str) {
+    std::fs::create_dir_all(dir.join(".aws")).unwrap();
+    std::fs::write(dir.join(".aws").join(file), text).unwrap();
+}
+
+/// A bucket that takes only the session token that is `good`.
+async fn taking_only(good: &'static Mutex<&'static str>) -> Proxied {
+    Proxied::start(|request| {
+        (header(request, "x-amz-security-token") != *good.lock()).then(|| error(400, "ExpiredToken"))
+    })
+    .await
+}
+
+#[tokio::test]
+async fn keys_that_are_renewed_in_their_file_replace_those_that_have_expired() {
+    static GOOD: Mutex<&str> = Mutex::new("");
+    let (proxied, home) = (taking_only(&GOOD).await, tempfile::tempdir().unwrap());
+    let store = with_profile(&proxied.url, home.path());
+    for token in ["first", "second"] {
+        let keys =
+            format!("aws_access_key_id = k\r\naws_secret_access_key = s#;=\r\naws_session_token = {token}");
+        write_profiles(home.path(), "credentials", &format!("\u{feff}[ledger]\r\n{keys}"));
+        *GOOD.lock() = token;
+        store.put("key", "body".into()).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(1100)).await;
+    }
+    // An agent that is caught in the middle of its write takes nothing away.
+    write_profiles(home.path(), "credentials", "[led");
+    *GOOD.lock() = "third";
+    assert!(store.put("key", "body".into()).await.is_err());
+    *GOOD.lock() = "second";
+    store.put("key", "body".into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_profile_assumes_its_role_with_the_keys_that_a_program_gives() {
+    static GOOD: Mutex<&str> = Mutex::new("of-the-role");
+    let issuer = serve(async |request: Request<Bytes>| {
+        assert!(header(&request, "authorization").contains("Credential=of-the-program/"));
+        let keys = "<AccessKeyId>k</AccessKeyId><SecretAccessKey>s</SecretAccessKey>\
+                    <SessionToken>of-the-role</SessionToken><Expiration>2100-01-01T00:00:00Z</Expiration>";
+        let result = format!("<AssumeRoleResult><Credentials>{keys}</Credentials></AssumeRoleResult>");
+        answer(200, format!("<AssumeRoleResponse>{result}</AssumeRoleResponse>"))
+    })
+    .await;
+    let (proxied, home) = (taking_only(&GOOD).await, tempfile::tempdir().unwrap());
+    let program = r#"echo '{"Version": 1, "AccessKeyId": "of-the-program", "SecretAccessKey": "s"}'"#;
+    let config = format!(
+        "[profile ledger]\nrole_arn = arn:aws:iam::1:role/ledger\nsource_profile = staff\nendpoint_url = {issuer}\n\
+         [profile staff]\ncredential_process = {program}\nendpoint_url = {issuer}\n"
+    );
+    write_profiles(home.path(), "config", &config);
+    with_profile(&proxied.url, home.path()).put("key", "body".into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_roles_keys_that_are_refused_before_their_end_are_renewed() {
+    static GOOD: Mutex<&str> = Mutex::new("");
+    let issuer = serve(async |_| {
+        let (token, end) = (*GOOD.lock(), "2100-01-01T00:00:00Z");
+        let keys = serde_json::json!({"AccessKeyId": "k", "SecretAccessKey": "s", "Token": token, "Expiration": end});
+        answer(200, keys.to_string())
+    })
+    .await;
+    let (proxied, token) = (taking_only(&GOOD).await, tempfile::NamedTempFile::new().unwrap());
+    let variables = [
+        ("AWS_ENDPOINT_URL", &*proxied.url),
+        ("AWS_METADATA_ENDPOINT", &issuer),
+        ("AWS_CONTAINER_CREDENTIALS_FULL_URI", &issuer),
+        ("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", token.path().to_str().unwrap()),
+    ];
+    let store =
+        S3Store::with_variables("s3://test/prefix", variables.map(|(name, it)| (name.into(), it.into())))
+            .unwrap();
+    for token in ["first", "second"] {
+        *GOOD.lock() = token;
+        store.put("key", "body".into()).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(1100)).await;
+    }
 }

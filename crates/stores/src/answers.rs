@@ -2,24 +2,16 @@
 //!
 //! S3 and the proxies before it can report a failure with status 200, and the library takes any XML for a listing
 //! with no keys. It also fails a whole listing for one key that it dislikes, and drops the slash that ends another.
-//! So a failure gets a status that says so, and we parse listings ourselves.
+//! It takes a key that was not deleted for a broken connection, and panics if that key is spelt otherwise than it was sent.
+//! So a failure gets a status that says so, and we parse the answers to listings and deletes ourselves.
 
-use std::sync::Arc;
-
-use async_trait::async_trait;
 use bucket::Listed;
-use object_store::{
-    ClientOptions,
-    client::{
-        HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
-    },
-};
-use parking_lot::Mutex;
-use quick_xml::{Reader, events::Event};
+use object_store::client::{HttpError, HttpRequest, HttpResponse};
+use quick_xml::{Reader, escape::escape, events::Event};
 use serde::{Deserialize, de::IgnoredAny};
 
-/// Lookups and takeovers read less, so they share their connections with all other requests.
-const LARGE_READ_BYTES: u64 = 128 << 10;
+/// The least that the library takes for a success.
+const ALL_DELETED: &str = "<DeleteResult><Deleted><Key>all</Key></Deleted></DeleteResult>";
 
 /// One answer to a LIST, with whole keys. It passes through the library as an extension of an empty listing.
 #[derive(Clone)]
@@ -29,76 +21,78 @@ pub struct Page {
     pub token: Option<String>,
 }
 
-/// An extension of a request: the body to send in place of the one that was signed.
-#[derive(Clone)]
-pub struct Substitute(pub Vec<u8>);
-
-/// The `Date` of the last answer to an upload that succeeded, in microseconds.
-pub type LastDate = Arc<Mutex<Option<i64>>>;
-
-#[derive(Debug)]
-pub struct Connector(pub LastDate);
-
-impl HttpConnector for Connector {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = || ReqwestConnector::default().connect(options);
-        Ok(HttpClient::new(Checked { usual: client()?, for_large_reads: client()?, date: self.0.clone() }))
-    }
+#[derive(Clone, Copy, PartialEq)]
+pub enum Asked {
+    Listing,
+    Download,
+    Deletion,
+    Other,
 }
 
-#[derive(Debug)]
-struct Checked {
-    usual: HttpClient,
-    /// A connection that has carried one keeps a buffer of 400 KB. Among the usual ones, hundreds soon would.
-    for_large_reads: HttpClient,
-    date: LastDate,
-}
-
-fn date_of(response: &HttpResponse) -> Option<i64> {
-    let date = jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(response.headers().get("date")?);
-    date.ok().map(jiff::Timestamp::as_microsecond)
-}
-
-fn range_bytes(request: &HttpRequest) -> Option<u64> {
-    let (first, last) =
-        request.headers().get("range")?.to_str().ok()?.strip_prefix("bytes=")?.split_once('-')?;
-    last.parse::<u64>().ok()?.checked_sub(first.parse().ok()?)
-}
-
-#[async_trait]
-impl HttpService for Checked {
-    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if let Some(Substitute(body)) = request.extensions_mut().remove() {
-            *request.body_mut() = body.into();
-        }
+impl Asked {
+    pub fn by(request: &HttpRequest) -> Self {
         let is_listing = request.uri().query().is_some_and(|it| it.split('&').any(|it| it == "list-type=2"));
-        let is_download = request.method() == "GET" && !is_listing;
-        // A source of credentials is sent PUTs too, but its answers have no tag.
-        let is_put = request.method() == "PUT";
-        let is_large = range_bytes(&request).is_some_and(|bytes| bytes > LARGE_READ_BYTES);
-        let response = if is_large { &self.for_large_reads } else { &self.usual }.execute(request).await?;
-        if response.status().is_redirection() {
-            return Ok(wrong_region(response));
+        match request.method().as_str() {
+            "GET" if is_listing => Self::Listing,
+            "GET" => Self::Download,
+            "POST" => Self::Deletion,
+            _ => Self::Other,
         }
-        if is_put && response.status().is_success() && response.headers().contains_key("etag") {
-            *self.date.lock() = date_of(&response);
-        }
-        // An object may hold anything, and may be large.
-        if !response.status().is_success() || (is_download && response.headers().contains_key("etag")) {
-            return Ok(response);
-        }
-        let (mut head, body) = response.into_parts();
-        let body = body.bytes().await?;
-        if is_listing && let Some(page) = Page::parse(&body) {
-            head.extensions.insert(page);
-            return Ok(HttpResponse::from_parts(head, "<ListBucketResult/>".to_owned().into()));
-        }
-        if is_listing || has_root(&body, "Error") || has_root(&body, "html") {
-            let status = if String::from_utf8_lossy(&body).contains("<Code>SlowDown<") { 503 } else { 502 };
-            head.status = status.try_into().expect("both are statuses");
-        }
-        Ok(HttpResponse::from_parts(head, body.into()))
     }
+}
+
+/// The answer that the library should see.
+pub async fn check(asked: Asked, response: HttpResponse) -> Result<HttpResponse, HttpError> {
+    if response.status().is_redirection() {
+        return Ok(wrong_region(response));
+    }
+    // An object may hold anything, and may be large.
+    if !response.status().is_success()
+        || (asked == Asked::Download && response.headers().contains_key("etag"))
+    {
+        return Ok(response);
+    }
+    let (mut head, body) = response.into_parts();
+    let body = body.bytes().await?;
+    if asked == Asked::Listing
+        && let Some(page) = Page::parse(&body)
+    {
+        head.extensions.insert(page);
+        return Ok(HttpResponse::from_parts(head, "<ListBucketResult/>".to_owned().into()));
+    }
+    if asked == Asked::Deletion
+        && let Some(result) = DeleteResult::parse(&body)
+    {
+        let (status, body) = result.verdict();
+        head.status = status.try_into().expect("it is a status");
+        return Ok(HttpResponse::from_parts(head, body.into()));
+    }
+    if matches!(asked, Asked::Listing | Asked::Deletion)
+        || has_root(&body, "Error")
+        || has_root(&body, "html")
+    {
+        let is_throttled = element(&String::from_utf8_lossy(&body), "Code") == Some("SlowDown");
+        head.status = if is_throttled { 503 } else { 502 }.try_into().expect("both are statuses");
+    }
+    Ok(HttpResponse::from_parts(head, body.into()))
+}
+
+/// Also says whether it is a refusal that other keys, or another date, might not have met.
+pub async fn doubts_signature(response: HttpResponse) -> Result<(HttpResponse, bool), HttpError> {
+    if response.status() != 400 {
+        let is_denied = matches!(response.status().as_u16(), 401 | 403);
+        return Ok((response, is_denied));
+    }
+    let (head, body) = response.into_parts();
+    let body = body.bytes().await?;
+    let is_doubt = |code: &str| code.contains("Token") || code == "RequestExpired";
+    let is_doubt = element(&String::from_utf8_lossy(&body), "Code").is_some_and(is_doubt);
+    Ok((HttpResponse::from_parts(head, body.into()), is_doubt))
+}
+
+/// The text of an error's first element that is called `name`.
+pub fn element<'a>(body: &'a str, name: &str) -> Option<&'a str> {
+    Some(body.split_once(&format!("<{name}>"))?.1.split_once('<')?.0)
 }
 
 /// S3 answers a request that went to another region with a redirection that leads nowhere. The library would drop its
@@ -160,5 +154,41 @@ impl Page {
         };
         let objects = result.contents.into_iter().map(describe).collect();
         (is_whole && has_root(body, "ListBucketResult")).then_some(Self { objects, token })
+    }
+}
+
+#[derive(Deserialize)]
+struct DeleteResult {
+    #[serde(default, rename = "Error")]
+    errors: Vec<KeyError>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+struct KeyError {
+    code: String,
+    message: String,
+}
+
+impl DeleteResult {
+    fn parse(body: &[u8]) -> Option<Self> {
+        has_root(body, "DeleteResult").then(|| quick_xml::de::from_reader(body).ok())?
+    }
+
+    /// The status and the body of the whole request, had it fared as its first failed key did.
+    fn verdict(self) -> (u16, String) {
+        let Some(KeyError { code, message }) = self.errors.into_iter().find(|it| it.code != "NoSuchKey")
+        else {
+            return (200, ALL_DELETED.into());
+        };
+        let status = match &*code {
+            "AccessDenied" | "AllAccessDisabled" => 403,
+            "SlowDown" => 503,
+            _ => 502,
+        };
+        (
+            status,
+            format!("<Code>{}</Code><Message>cannot delete: {}</Message>", escape(&code), escape(&message)),
+        )
     }
 }

@@ -8,16 +8,18 @@ use std::{error::Error, ops::Range, sync::Arc};
 use bucket::{Bookmark, Fault, KEYS_PER_REQUEST, Listed, Reply, Store};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use host::Host;
 use object_store::{
-    ClientConfigKey, GetOptions, ObjectStore, PutMode, PutOptions, RetryConfig, RetryError,
-    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Setting, Checksum},
+    GetOptions, ObjectStore, PutMode, PutOptions, RetryError,
+    aws::AmazonS3,
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
 
 use crate::{
-    answers::{Connector, LastDate, Page, Substitute},
-    credentials::Renewed,
+    answers::{Page, element},
+    connector::{Connector, LastDate, Substitute},
+    settings::Settings,
 };
 
 /// Past the end of any object, yet a number that every server can parse.
@@ -35,7 +37,7 @@ pub struct S3Store {
 }
 
 impl S3Store {
-    /// Opens `s3://NAME/PREFIX`, with endpoint and credentials from these `AWS_*` variables.
+    /// Opens `s3://NAME/PREFIX`, with endpoint and credentials from these `AWS_*` variables, or from the profile that they name.
     pub fn with_variables(
         url: &str,
         variables: impl IntoIterator<Item = (String, String)>,
@@ -45,25 +47,16 @@ impl S3Store {
         let (name, prefix) = location.split_once('/').unwrap_or((location, ""));
         let prefix = Path::parse(prefix).ok().filter(|_| !name.is_empty()).ok_or_else(malformed)?;
 
-        let settings: Vec<(Setting, String)> = variables
-            .into_iter()
-            .filter(|(name, _)| name.starts_with("AWS_"))
-            .filter_map(|(name, value)| Some((name.to_ascii_lowercase().parse().ok()?, value)))
-            .collect();
-        let is_plain = settings.iter().any(|(setting, endpoint)| {
-            matches!(setting, Setting::Endpoint | Setting::S3Endpoint) && endpoint.starts_with("http://")
-        });
-
-        let date = LastDate::default();
-        let builder = (defaults(is_plain).into_iter().chain(settings))
-            .fold(AmazonS3Builder::new(), |builder, (setting, value)| builder.with_config(setting, value))
-            .with_bucket_name(name)
-            .with_http_connector(Connector(date.clone()))
-            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
-        let bucket_url = bucket_url(&builder, name)?.into();
-        let client = Renewed::install(with_digests(builder))
-            .and_then(AmazonS3Builder::build)
-            .map_err(|error| format!("cannot open {url}: {error}"))?;
+        let (host, date) = (Host::real(), LastDate::default());
+        let open = || -> Result<_, String> {
+            let settings = Settings::new(&host, name, variables.into_iter().collect())?;
+            let (signer, pays_for_requests) =
+                (settings.signer(&host)?.map(Arc::new), settings.pays_for_requests());
+            let connector = Connector { date: date.clone(), signer, pays_for_requests };
+            let client = settings.unsigned().with_http_connector(connector).build();
+            Ok((client.map_err(|error| error.to_string())?, settings.bucket_url()?.into()))
+        };
+        let (client, bucket_url) = open().map_err(|error| format!("cannot open {url}: {error}"))?;
         let prefix = if prefix.as_ref().is_empty() { String::new() } else { format!("{prefix}/") };
         Ok(Self { client, prefix: prefix.into(), date, bucket_url })
     }
@@ -99,51 +92,6 @@ impl S3Store {
     fn path(&self, key: &str) -> Result<Path, Fault> {
         Path::parse([&self.prefix, key].concat()).map_err(|error| Fault::Refused(error.to_string()))
     }
-}
-
-/// With virtual-hosted requests, an endpoint is one bucket's own, and the name in `s3://` is sent nowhere.
-fn bucket_url(builder: &AmazonS3Builder, name: &str) -> Result<String, String> {
-    let setting = |setting| builder.get_config_value(&setting);
-    let Some(endpoint) = setting(Setting::S3Endpoint).or(setting(Setting::Endpoint)) else {
-        return Ok(format!("s3://{name}/"));
-    };
-    let endpoint = endpoint.trim_end_matches('/');
-    let is_off = |value: String| ["false", "0", "off", "no", "n"].contains(&&*value.to_lowercase());
-    if setting(Setting::VirtualHostedStyleRequest).is_none_or(is_off) {
-        Ok(format!("{endpoint}/{name}/"))
-    } else if endpoint.contains(&format!("://{name}.")) || endpoint.ends_with(&format!("/{name}")) {
-        Ok(format!("{endpoint}/"))
-    } else {
-        Err(format!(
-            "the endpoint {endpoint} is not that of the bucket {name}. With AWS_VIRTUAL_HOSTED_STYLE_REQUEST, each \
-             bucket needs an endpoint of its own, which begins with its name"
-        ))
-    }
-}
-
-/// Has the bucket verify every upload. TLS does not cover a proxy, a sidecar or their memory, and a bit that flips
-/// there would be acknowledged. A signature covers the body's SHA-256, which every server knows how to check.
-/// An upload whose body is not signed carries a CRC-64 instead, which is cheaper, but which older servers ignore.
-fn with_digests(builder: AmazonS3Builder) -> AmazonS3Builder {
-    let is_off = |setting| builder.get_config_value(&setting).is_none_or(|value| value == "false");
-    let signs_bodies = is_off(Setting::UnsignedPayload) && is_off(Setting::SkipSignature);
-    if signs_bodies || builder.get_config_value(&Setting::Checksum).is_some() {
-        return builder;
-    }
-    builder.with_checksum_algorithm(Checksum::CRC64NVME)
-}
-
-/// Settings that variables may override. `is_plain` says that the endpoint is not HTTPS.
-fn defaults(is_plain: bool) -> [(Setting, String); 4] {
-    [
-        (Setting::Client(ClientConfigKey::AllowHttp), is_plain.to_string()),
-        (Setting::Client(ClientConfigKey::NoSystemCertificates), is_plain.to_string()),
-        // In a mass restart the bucket may have no more connections to give, and a node that has finished
-        // with its own is keeping them from one that has not.
-        (Setting::Client(ClientConfigKey::PoolIdleTimeout), "1500ms".to_owned()),
-        // Only a backstop: `Bucket` decides how long a request may take.
-        (Setting::Client(ClientConfigKey::Timeout), "10m".to_owned()),
-    ]
 }
 
 impl Store for S3Store {
@@ -268,17 +216,25 @@ fn response(error: &object_store::Error) -> Option<(u16, &str)> {
 }
 
 fn fault(error: object_store::Error) -> Fault {
+    if let Some(ours) = causes(&error).find_map(|cause| cause.downcast_ref::<Fault>()) {
+        return ours.clone();
+    }
     let Some((status, body)) = response(&error) else {
         let root = causes(&error).last().map(ToString::to_string).unwrap_or_default();
+        // The error of TLS comes inside one of I/O, which shows only its text.
+        if root.contains("invalid peer certificate") {
+            return Fault::Refused(format!(
+                "{root}. If its authority is a private one, name that in AWS_CA_BUNDLE"
+            ));
+        }
         return Fault::Disconnected(format!("{error} ({root})"));
     };
-    let element = |name: &str| Some(body.split_once(&format!("<{name}>"))?.1.split_once('<')?.0);
-    let details = [element("Code"), element("Message")].into_iter().flatten();
+    let details = [element(body, "Code"), element(body, "Message")].into_iter().flatten();
     let reason = details.fold(format!("HTTP {status}"), |reason, detail| format!("{reason}: {detail}"));
     match status {
         429 | 503 => Fault::Throttled,
         // A body that was damaged or cut short on its way also gets 400, and so do some proxies' own troubles.
-        400 if element("Code").is_none_or(is_about_the_transfer) => Fault::Unknown(reason),
+        400 if element(body, "Code").is_none_or(is_about_the_transfer) => Fault::Unknown(reason),
         400 | 401 | 403 | 404 | 405 | 501 => Fault::Refused(reason),
         _ => Fault::Unknown(reason),
     }

@@ -32,6 +32,11 @@ fn is(request: &Request<Bytes>, method: &str, part: &str) -> bool {
     request.method() == method && request.uri().to_string().contains(part)
 }
 
+fn without_digests(request: &mut Request<Bytes>) -> Option<Answer> {
+    request.headers_mut().insert("x-amz-content-sha256", "UNSIGNED-PAYLOAD".parse().unwrap());
+    request.headers_mut().remove("x-amz-checksum-sha256").and(None)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn each_unsound_habit_is_named_and_fails_it() -> Result<()> {
     let habits: [(&str, Meddle); 6] = [
@@ -50,9 +55,7 @@ async fn each_unsound_habit_is_named_and_fails_it() -> Result<()> {
         ("a read missed the write", |it| {
             (is(it, "PUT", "/read/") && it.body().len() > 5).then(|| answer(200, ""))
         }),
-        ("a wrong bit was stored", |it| {
-            it.headers_mut().insert("x-amz-content-sha256", "UNSIGNED-PAYLOAD".parse().unwrap()).and(None)
-        }),
+        ("a wrong bit was stored", without_digests),
     ];
     for (expected, meddle) in habits {
         let proxied = Proxied::start(meddle).await;
@@ -69,9 +72,7 @@ async fn each_unsound_habit_is_named_and_fails_it() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_refuses_a_bucket_that_checks_no_digest() -> Result<()> {
-    let unsigned: Meddle =
-        |it| it.headers_mut().insert("x-amz-content-sha256", "UNSIGNED-PAYLOAD".parse().unwrap()).and(None);
-    let proxied = Proxied::start(unsigned).await;
+    let proxied = Proxied::start(without_digests).await;
     let mut command = tokio::process::Command::new(BINARY);
     command.args(["node", "--bucket=s3://test/prefix", "--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0"]);
     let node = command.envs(lab::bucket::variables(&proxied.url, "operator")).kill_on_drop(true).output();

@@ -43,6 +43,16 @@ pub struct Capacity {
     /// Writes a second to any one key. The rest get 429. Google Cloud Storage and R2 allow 1
     #[arg(long, global = true, env = "BUCKETBOUND_WRITES_PER_KEY", value_name = "PER_SECOND")]
     pub writes_per_key: Option<u64>,
+    /// Close a connection after so many requests. S3 serves about 100
+    #[arg(long, global = true, env = "BUCKETBOUND_REQUESTS_PER_CONNECTION", value_name = "COUNT")]
+    pub requests_per_connection: Option<u64>,
+    /// The percentage of connections that lead to a slow server, which adds a second to each of their requests
+    #[arg(long, global = true, env = "BUCKETBOUND_SLOW_CONNECTIONS", value_name = "PERCENT")]
+    pub slow_connections: Option<u64>,
+    /// Serve S3's paths only over TLS, and check each request's signature and date. The certificate is certificate.pem in
+    /// the bucket's folder, and every key's secret is not-a-secret. It cannot be changed while the bucket runs
+    #[arg(long, global = true, env = "BUCKETBOUND_SECURE_BUCKET")]
+    pub secure_bucket: bool,
 }
 
 impl Capacity {
@@ -55,6 +65,9 @@ impl Capacity {
         versioning: None,
         one_partition: None,
         writes_per_key: None,
+        requests_per_connection: None,
+        slow_connections: None,
+        secure_bucket: false,
     };
 
     /// These limits, and `other`'s in place of any that are absent.
@@ -67,6 +80,9 @@ impl Capacity {
             versioning: self.versioning.or(other.versioning),
             one_partition: self.one_partition.or(other.one_partition),
             writes_per_key: self.writes_per_key.or(other.writes_per_key),
+            requests_per_connection: self.requests_per_connection.or(other.requests_per_connection),
+            slow_connections: self.slow_connections.or(other.slow_connections),
+            secure_bucket: self.secure_bucket || other.secure_bucket,
         }
     }
 
@@ -80,7 +96,10 @@ impl Capacity {
             ("versioning", self.versioning),
             ("one-partition", self.one_partition),
             ("writes-per-key", self.writes_per_key),
+            ("requests-per-connection", self.requests_per_connection),
+            ("slow-connections", self.slow_connections),
         ];
-        flags.into_iter().filter_map(|(name, limit)| Some(format!("--{name}={}", limit?))).collect()
+        let limits = flags.into_iter().filter_map(|(name, limit)| Some(format!("--{name}={}", limit?)));
+        limits.chain(self.secure_bucket.then(|| "--secure-bucket".into())).collect()
     }
 }

@@ -48,14 +48,17 @@ impl Digests {
     pub fn claimed_in(headers: &HeaderMap) -> Self {
         let claims = [
             claim::<Sha256>(headers, SIGNED),
+            claim::<Sha256>(headers, "x-amz-checksum-sha256"),
             claim::<Md5>(headers, "content-md5"),
             claim::<Crc32>(headers, "x-amz-checksum-crc32"),
             claim::<Crc32c>(headers, "x-amz-checksum-crc32c"),
             claim::<Crc64Nvme>(headers, "x-amz-checksum-crc64nvme"),
             claim::<Sha1>(headers, "x-amz-checksum-sha1"),
-            claim::<Sha256>(headers, "x-amz-checksum-sha256"),
         ];
-        Self(claims.into_iter().flatten().collect())
+        let mut claims = Vec::from_iter(claims.into_iter().flatten());
+        // The signature's and the checksum are most often one and the same SHA-256.
+        claims.dedup_by(|one, other| one.header.ends_with("sha256") && one.claimed == other.claimed);
+        Self(claims)
     }
 
     pub fn update(&mut self, piece: &[u8]) {

@@ -55,6 +55,10 @@ impl Tokens {
 }
 
 impl Habits {
+    pub(super) fn capacity(&self) -> Capacity {
+        self.capacity
+    }
+
     pub fn resize(&mut self, capacity: Capacity) {
         *self = Self { capacity, markers: std::mem::take(&mut self.markers), ..Self::default() };
     }

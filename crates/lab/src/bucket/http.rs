@@ -1,10 +1,20 @@
 //! Connections, and the choice between S3's paths and our own.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use http_body_util::{BodyExt, Limited};
 use hyper::{
-    Method, Request, Response, StatusCode, body::Incoming, header::AUTHORIZATION, server::conn::http1,
+    Method, Request, Response, StatusCode,
+    body::Incoming,
+    header::{AUTHORIZATION, CONNECTION, HeaderValue},
+    server::conn::http1,
     service::service_fn,
 };
 use hyper_util::rt::TokioIo;
@@ -17,11 +27,13 @@ use tokio::{
     net::{TcpListener, TcpStream},
     task::JoinSet,
 };
+use tokio_rustls::TlsAcceptor;
 
 use super::{
     Capacity, State,
     control::Switch,
     s3::{Client, HANG_UP, Operations},
+    security::OneSecret,
 };
 
 /// Two hundred recovering nodes connect all at once. The kernel lowers this to its own limit.
@@ -30,6 +42,8 @@ const BACKLOG: u32 = 65_535;
 /// crowd needs tens of kilobytes each, and not hundreds.
 const ROOMY_CONNECTIONS: usize = 256;
 const SMALL_BUFFER_BYTES: usize = 32 << 10;
+/// What a slow server adds to each request.
+const SLOW_BY: Duration = Duration::from_secs(1);
 
 pub async fn listen(address: &str, capacity: Capacity) -> io::Result<TcpListener> {
     let address = tokio::net::lookup_host(address).await?.next().ok_or(io::ErrorKind::NotFound)?;
@@ -44,8 +58,12 @@ pub async fn listen(address: &str, capacity: Capacity) -> io::Result<TcpListener
     socket.listen(BACKLOG)
 }
 
-pub async fn serve(listener: TcpListener, state: Arc<State>) {
-    let s3 = S3ServiceBuilder::new(Operations(state.clone())).build();
+pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, state: Arc<State>) {
+    let mut s3 = S3ServiceBuilder::new(Operations(state.clone()));
+    if tls.is_some() {
+        s3.set_auth(OneSecret);
+    }
+    let s3 = s3.build();
     let mut connections = JoinSet::new();
     loop {
         while connections.try_join_next().is_some() {}
@@ -55,7 +73,7 @@ pub async fn serve(listener: TcpListener, state: Arc<State>) {
                 if connections.len() >= ROOMY_CONNECTIONS {
                     http.max_buf_size(SMALL_BUFFER_BYTES);
                 }
-                connections.spawn(attend(stream, http, s3.clone(), state.clone()));
+                connections.spawn(attend(stream, tls.clone(), http, s3.clone(), state.clone()));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -67,23 +85,53 @@ pub async fn serve(listener: TcpListener, state: Arc<State>) {
 
 /// A connection that begins with one of our own paths goes round the link, so that a bucket can be
 /// watched and healed however crowded it is.
-async fn attend(stream: TcpStream, http: http1::Builder, s3: S3Service, state: Arc<State>) {
+async fn attend(
+    stream: TcpStream,
+    tls: Option<TlsAcceptor>,
+    http: http1::Builder,
+    s3: S3Service,
+    state: Arc<State>,
+) {
     let mut start = [0; "DELETE /_".len()];
     let Ok(1..) = stream.peek(&mut start).await else { return };
     if start.windows(3).any(|bytes| bytes == b" /_") {
-        converse(stream, http, s3, state).await;
-    } else if let Some(connection) = state.link.admit(stream) {
-        converse(connection, http, s3, state).await;
+        return converse(stream, http, s3, state, Capacity::ABSENT).await;
+    }
+    let Some(connection) = state.link.admit(stream) else { return };
+    let capacity = state.habits.lock().capacity();
+    match tls {
+        None => converse(connection, http, s3, state, capacity).await,
+        Some(tls) => {
+            let Ok(connection) = tls.accept(connection).await else { return };
+            converse(connection, http, s3, state, capacity).await
+        }
     }
 }
 
+/// A connection keeps the `habits` that it began with.
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     http: http1::Builder,
     s3: S3Service,
     state: Arc<State>,
+    habits: Capacity,
 ) {
-    let service = service_fn(move |request| route(s3.clone(), state.clone(), request));
+    let (is_slow, served) =
+        (rand::random_range(0..100) < habits.slow_connections.unwrap_or(0), AtomicU64::new(0));
+    let service = service_fn(move |request| {
+        let is_last = habits.requests_per_connection == Some(served.fetch_add(1, Relaxed) + 1);
+        let answer = route(s3.clone(), state.clone(), request);
+        async move {
+            if is_slow {
+                tokio::time::sleep(SLOW_BY).await;
+            }
+            let mut response = answer.await?;
+            if is_last {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            anyhow::Ok(response)
+        }
+    });
     // Clients hang up all the time, and so do we.
     let _ = http.serve_connection(TokioIo::new(stream), service).await;
 }
@@ -108,7 +156,7 @@ async fn route(
             *state.faults.write() = Default::default();
             state.resize(Capacity::default());
         }
-        _ => return call_s3(s3, request).await,
+        _ => return call_s3(s3, request, state.capacity.secure_bucket).await,
     }
     Ok(Response::new(Body::empty()))
 }
@@ -124,12 +172,18 @@ fn apply(state: &State, Switch { client, faults, keys, capacity }: Switch) {
     }
 }
 
-async fn call_s3(s3: S3Service, mut request: Request<Incoming>) -> anyhow::Result<Response<Body>> {
-    // The library unwraps such bodies only while it checks signatures, which we do not.
+async fn call_s3(
+    s3: S3Service,
+    mut request: Request<Incoming>,
+    checks_signature: bool,
+) -> anyhow::Result<Response<Body>> {
+    // The library unwraps such bodies only while it checks signatures, which we seldom do.
     if request.headers().contains_key("x-amz-decoded-content-length") {
         return refusal(StatusCode::NOT_IMPLEMENTED, "aws-chunked uploads are not served");
     }
-    let authorization = request.headers_mut().remove(AUTHORIZATION);
+    let headers = request.headers_mut();
+    let authorization =
+        if checks_signature { headers.get(AUTHORIZATION).cloned() } else { headers.remove(AUTHORIZATION) };
     let credential = authorization.as_ref().and_then(|value| value.to_str().ok()?.split_once("Credential="));
     if let Some((id, _scope)) = credential.and_then(|(_, rest)| rest.split_once('/')) {
         request.extensions_mut().insert(Client(id.to_owned()));

@@ -1,8 +1,8 @@
 //! The local bucket: an S3-compatible server that is as slow as S3, as narrow as its
 //! [`Capacity`] says, and fails on request.
 //!
-//! Nodes reach it exactly as they would reach S3. Every bucket name exists, and any credentials
-//! are accepted: the access key id only tells clients apart, so that one can be given [`Faults`].
+//! Nodes reach it exactly as they would reach S3. Every bucket name exists, and so does every access key,
+//! whose secret only a secure bucket checks. Its id only tells clients apart, so that one can be given [`Faults`].
 //! Beside S3's paths it serves `GET /_stats` and `/_census`, and `PUT` and `DELETE /_faults`; see [`Control`].
 
 mod bodies;
@@ -17,6 +17,7 @@ mod limits;
 mod link;
 mod objects;
 mod s3;
+mod security;
 mod segment;
 
 use std::{
@@ -35,6 +36,7 @@ pub use control::{Control, Stats};
 pub use faults::{Faults, Outage};
 pub use habits::Habits;
 use parking_lot::{Mutex, RwLock};
+pub use security::secure_variables;
 pub use stores::Latency;
 use tokio::task::JoinSet;
 
@@ -157,11 +159,13 @@ impl Server {
             requests: Mutex::default(),
         });
         state.resize(capacity);
+        // Whoever finds the port open must find the certificate.
+        let tls = capacity.secure_bucket.then(|| security::acceptor(&dir, &listen)).transpose()?;
         let listener =
             http::listen(&listen, capacity).await.with_context(|| format!("cannot listen on {listen}"))?;
         let address = listener.local_addr()?;
         let mut tasks = JoinSet::new();
-        tasks.spawn(http::serve(listener, state.clone()));
+        tasks.spawn(http::serve(listener, tls, state.clone()));
         tasks.spawn(reclaim_space(Arc::downgrade(&state)));
         Ok(Self { address, state, _tasks: tasks })
     }
@@ -189,7 +193,7 @@ pub fn variables(url: &str, client: &str) -> [(String, String); 5] {
     [
         ("AWS_ENDPOINT_URL", url),
         ("AWS_ACCESS_KEY_ID", client),
-        ("AWS_SECRET_ACCESS_KEY", "not-a-secret"),
+        ("AWS_SECRET_ACCESS_KEY", security::SECRET),
         ("AWS_REGION", "us-east-1"),
         ("AWS_ALLOW_HTTP", "true"),
     ]

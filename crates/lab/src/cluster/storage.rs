@@ -23,16 +23,17 @@ pub enum Storage {
 /// A [`Storage`] that is ready for requests.
 pub(super) struct OpenStorage {
     kind: Storage,
+    dir: PathBuf,
     pub server: Option<(Process, Port)>,
 }
 
 impl OpenStorage {
     pub async fn open(options: &Options, family: Arc<Family>) -> anyhow::Result<Self> {
         let kind = options.storage.clone();
-        let (port, dir) = (Port::any()?, options.dir.join("bucket"));
+        let (port, dir) = (Port::any()?, std::path::absolute(options.dir.join("bucket"))?);
         let address = port.address();
         let (argv, env) = match &kind {
-            Storage::External { .. } => return Ok(Self { kind, server: None }),
+            Storage::External { .. } => return Ok(Self { kind, dir, server: None }),
             Storage::Local { latency, capacity } => {
                 let (binary, dir, threads) = (options.binary.display(), dir.display(), (cores() / 4).max(2));
                 let argv = words(&[&binary, &"bucket", &"--listen", &address, &"--dir", &dir]);
@@ -54,7 +55,7 @@ impl OpenStorage {
             Launch { argv, env, log: options.dir.join("bucket.log"), address, yields: false },
         )?;
         process.ready().await?;
-        Ok(Self { kind, server: Some((process, port)) })
+        Ok(Self { kind, dir, server: Some((process, port)) })
     }
 
     pub fn is_local(&self) -> bool {
@@ -76,6 +77,9 @@ impl OpenStorage {
 
     pub fn variables(&self, client: &str) -> BTreeMap<String, String> {
         match &self.kind {
+            Storage::Local { capacity, .. } if capacity.secure_bucket => {
+                bucket::secure_variables(&self.url(), client, &self.dir)
+            }
             Storage::Local { .. } => bucket::variables(&self.url(), client).into(),
             Storage::Versitygw { .. } => bucket::variables(&self.url(), VERSITYGW_CLIENT).into(),
             Storage::External { variables, .. } => variables.clone(),
