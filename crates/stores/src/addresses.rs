@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use host::{Host, Instant};
 use object_store::client::{DnsFuture, DnsResolver};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::SetOnce;
 
 /// S3's answers are good for five seconds.
 const FRESH_FOR: Duration = Duration::from_secs(1);
@@ -24,8 +24,8 @@ struct Name {
     addresses: Vec<IpAddr>,
     /// Why the last look-up failed, if it did.
     failure: Option<String>,
-    /// When the one that is under way began.
-    asking_since: Option<Instant>,
+    /// When the one that is under way began, and its end.
+    asking: Option<(Instant, Arc<SetOnce<()>>)>,
     fresh_until: Instant,
 }
 
@@ -35,7 +35,7 @@ pub struct Addresses(AssertUnwindSafe<Arc<Names>>);
 struct Names {
     host: Host,
     look_up: LookUp,
-    names: Mutex<BTreeMap<String, watch::Sender<Name>>>,
+    names: Mutex<BTreeMap<String, Name>>,
 }
 
 impl Addresses {
@@ -52,53 +52,55 @@ impl Addresses {
 
 impl Names {
     async fn resolve(self: Arc<Self>, name: String) -> Result<Vec<IpAddr>, String> {
-        let (known, now) = (self.names.lock().entry(name.clone()).or_default().clone(), self.host.now());
-        let mut patience = Duration::ZERO;
-        known.send_modify(|state| {
-            if state.asking_since.is_none() && (state.addresses.is_empty() || state.fresh_until <= now) {
-                state.asking_since = Some(now);
-                self.host.spawn(self.clone().ask(name, known.clone()));
-            }
-            if let (Some(since), None) = (state.asking_since, &state.failure) {
-                patience = PATIENCE.saturating_sub(now - since);
-            }
-        });
-        let (mut changes, has_none) = (known.subscribe(), known.borrow().addresses.is_empty());
-        let answer = async { drop(changes.wait_for(|state| state.asking_since.is_none()).await) };
-        if has_none {
-            answer.await;
-        } else if !patience.is_zero() {
-            self.host.timeout(patience, answer).await;
+        match self.refresh(&name) {
+            Some((ended, None)) => _ = ended.wait().await,
+            Some((ended, Some(patience))) => _ = self.host.timeout(patience, ended.wait()).await,
+            None => {}
         }
-        let Name { addresses, failure, .. } = &*known.borrow();
+        let Name { addresses, failure, .. } = &self.names.lock()[&name];
         let first = (self.host.random() as usize).checked_rem(addresses.len());
         let first = first.ok_or_else(|| failure.clone().unwrap_or_default())?;
         Ok([&addresses[first..], &addresses[..first]].concat())
     }
 
+    /// Begins a look-up if one is due. Gives the end of any that is worth waiting for, and for how long, unless we must.
+    fn refresh(self: &Arc<Self>, name: &str) -> Option<(Arc<SetOnce<()>>, Option<Duration>)> {
+        let (mut names, now) = (self.names.lock(), self.host.now());
+        let known = names.entry(name.into()).or_default();
+        if known.asking.is_none() && (known.addresses.is_empty() || known.fresh_until <= now) {
+            known.asking = Some((now, Arc::default()));
+            self.host.spawn(self.clone().ask(name.into()));
+        }
+        let (since, ended) = known.asking.clone()?;
+        if known.addresses.is_empty() {
+            return Some((ended, None));
+        }
+        (known.failure.is_none() && now < since + PATIENCE).then(|| (ended, Some(since + PATIENCE - now)))
+    }
+
     /// A task of its own, since its answer is for later connections too. A hung resolver holds only this one thread.
-    async fn ask(self: Arc<Self>, name: String, known: watch::Sender<Name>) {
+    async fn ask(self: Arc<Self>, name: String) {
         let answer = (self.look_up)(name.clone()).await;
-        known.send_modify(|state| {
-            (state.asking_since, state.fresh_until) = (None, self.host.now() + FRESH_FOR);
-            match answer {
-                Ok(addresses) if !addresses.is_empty() => {
-                    (state.addresses, state.failure) = (addresses, None)
+        let mut names = self.names.lock();
+        let known = names.get_mut(&name).expect("no name is forgotten");
+        match answer {
+            Ok(addresses) if !addresses.is_empty() => (known.addresses, known.failure) = (addresses, None),
+            failed => {
+                let failure = failed.map_or_else(|error| error.to_string(), |_| "it has no address".into());
+                if known.failure.is_none() && !known.addresses.is_empty() {
+                    tracing::warn!(
+                        name,
+                        failure,
+                        "DNS fails, so we go on with the addresses that it last gave"
+                    );
                 }
-                failed => {
-                    let failure =
-                        failed.map_or_else(|error| error.to_string(), |_| "it has no address".into());
-                    if state.failure.is_none() && !state.addresses.is_empty() {
-                        tracing::warn!(
-                            name,
-                            failure,
-                            "DNS fails, so we go on with the addresses that it last gave"
-                        );
-                    }
-                    state.failure = Some(format!("cannot look up {name}: {failure}"));
-                }
+                known.failure = Some(format!("cannot look up {name}: {failure}"));
             }
-        });
+        }
+        known.fresh_until = self.host.now() + FRESH_FOR;
+        if let Some((_, ended)) = known.asking.take() {
+            let _ = ended.set(());
+        }
     }
 }
 

@@ -12,6 +12,7 @@ use aws_smithy_runtime_api::client::{
 };
 use aws_smithy_types::{body::SdkBody, error::display::DisplayErrorContext};
 use aws_types::os_shim_internal::{Env, Fs};
+use host::Host;
 use object_store::{
     ClientOptions,
     client::{HttpConnector as _, ReqwestConnector},
@@ -57,8 +58,7 @@ impl Profile {
         let config = config.clone().with_http_client(http_client_fn(move |_, _| http.clone()));
         let profile = self.clone();
         let files =
-            tokio::task::spawn_blocking(move || profile.read()).await.map_err(CredentialsError::unhandled)?;
-        let files = files.map_err(CredentialsError::provider_error)?;
+            Host::real().offload(move || profile.read()).await.map_err(CredentialsError::provider_error)?;
         let provider = ProfileFileCredentialsProvider::builder().configure(&config).profile_files(files);
         provider.profile_name(&self.name).build().provide_credentials().await
     }

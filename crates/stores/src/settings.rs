@@ -215,8 +215,8 @@ mod tests {
         )
     }
 
-    #[test]
-    fn an_endpoint_leads_to_the_bucket_that_is_named() {
+    #[tokio::test]
+    async fn an_endpoint_leads_to_the_bucket_that_is_named() {
         let hosted = "VIRTUAL_HOSTED_STYLE_REQUEST=true ENDPOINT_URL";
         for (given, expected) in [
             ("ENDPOINT_URL=http://a/ ENDPOINT_URL_S3=http://b/".into(), Some("http://b/ledger/")),
@@ -228,8 +228,8 @@ mod tests {
         }
     }
 
-    #[test]
-    fn half_an_identity_is_not_passed_over_for_the_machines() {
+    #[tokio::test]
+    async fn half_an_identity_is_not_passed_over_for_the_machines() {
         for given in [
             "ACCESS_KEY_ID=k",
             "WEB_IDENTITY_TOKEN_FILE=f",

@@ -18,10 +18,11 @@ use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use bucket::{Bucket, Class, Listed};
 use bytes::Bytes;
 use host::{Access, Host, Stream};
+use parking_lot::Mutex;
 use protocol::Members;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    sync::{Notify, watch},
+    sync::Notify,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -92,8 +93,9 @@ pub struct Writers {
     host: Host,
     bucket: Bucket,
     own: Option<(Ed25519KeyPair, Registration)>,
-    known: watch::Sender<Known>,
+    known: Mutex<Known>,
     listing_wanted: Notify,
+    listing_ended: Notify,
 }
 
 impl Writers {
@@ -110,8 +112,10 @@ impl Writers {
     }
 
     fn start(host: &Host, bucket: &Bucket, own: Option<(Ed25519KeyPair, Registration)>) -> Arc<Self> {
-        let (bucket, (known, listing_wanted)) = (bucket.for_class(Class::Heartbeat), Default::default());
-        let writers = Arc::new(Self { host: host.clone(), bucket, own, known, listing_wanted });
+        let (bucket, (known, listing_wanted, listing_ended)) =
+            (bucket.for_class(Class::Heartbeat), Default::default());
+        let writers =
+            Arc::new(Self { host: host.clone(), bucket, own, known, listing_wanted, listing_ended });
         if Self::are_required() {
             writers.listing_wanted.notify_one();
         }
@@ -166,7 +170,7 @@ impl Writers {
     async fn prove(&self, stream: &mut impl Stream, side: Side, session: &Session) -> io::Result<()> {
         let mut proof = NO_PROOF;
         if let Some((pair, _)) = &self.own {
-            if self.known.borrow().listings_ended == 0 {
+            if self.known.lock().listings_ended == 0 {
                 self.until_listing(1).await;
             }
             let (public, signature) = proof.split_at_mut(PUBLIC_KEY_BYTES);
@@ -181,9 +185,9 @@ impl Writers {
         let (public, signature) = proof.split_at(PUBLIC_KEY_BYTES);
         let verified = UnparsedPublicKey::new(&ED25519, public).verify(&side.statement(session), signature);
         verified.map_err(|_| invalid("its proof that it can write the bucket is not for this connection"))?;
-        let is_known = || self.known.borrow().keys.contains(&fingerprint(public));
+        let is_known = || self.known.lock().keys.contains(&fingerprint(public));
         // It had registered before it signed, so only a listing that begins from now on is sure to show that.
-        let sure = self.known.borrow().listings_begun + 1;
+        let sure = self.known.lock().listings_begun + 1;
         for listing in sure - 1..=sure {
             if !is_known() {
                 self.until_listing(listing).await;
@@ -197,11 +201,16 @@ impl Writers {
     }
 
     async fn until_listing(&self, number: u64) {
-        if self.known.borrow().listings_begun < number {
+        if self.known.lock().listings_begun < number {
             self.listing_wanted.notify_one();
         }
-        let mut known = self.known.subscribe();
-        drop(known.wait_for(|known| known.listings_ended >= number).await);
+        loop {
+            let ended = self.listing_ended.notified();
+            if self.known.lock().listings_ended >= number {
+                return;
+            }
+            ended.await;
+        }
     }
 
     /// It is a task of its own, so that a slow bucket's answer is of use to the connection after the one that gave up.
@@ -211,7 +220,7 @@ impl Writers {
         for number in 1.. {
             self.listing_wanted.notified().await;
             let next_at = self.host.now() + LIST_EVERY;
-            self.known.send_modify(|known| known.listings_begun = number);
+            self.known.lock().listings_begun = number;
             if let (Some(own), 1) = (own, number) {
                 register(own).await;
             }
@@ -219,7 +228,8 @@ impl Writers {
             let keys =
                 BTreeSet::from_iter(listed.iter().filter_map(|it| Some(Registration::parse(&it.key)?.key)));
             let lost = own.filter(|own| !keys.contains(&own.key));
-            self.known.send_modify(|known| (known.keys, known.listings_ended) = (keys, number));
+            *self.known.lock() = Known { keys, listings_begun: number, listings_ended: number };
+            self.listing_ended.notify_waiters();
             if let Some(lost) = lost {
                 tracing::warn!("object {} is missing, and is stored again", lost.object());
                 register(lost).await;
