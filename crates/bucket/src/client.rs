@@ -292,9 +292,10 @@ impl Bucket {
         self.scheduler.state().admission.connections.are_takeovers_queueing(self.host.now())
     }
 
-    /// See [`Store::take_date`].
-    pub fn take_date(&self) -> Option<i64> {
-        self.store.take_date()
+    /// See [`Store::take_date`]. Also says when the newest write that has been answered was sent.
+    pub fn take_date(&self) -> Option<(i64, host::Instant)> {
+        let sent_at = self.scheduler.state().newest_upload_answered();
+        Some((self.store.take_date()?, sent_at))
     }
 
     pub fn counts(&self) -> Counts {

@@ -250,6 +250,10 @@ impl Incarnation {
                     (opened, _) => Some(opened?),
                 };
                 is_open = true;
+                if task.dated().is_some_and(|moment| self.shared.clock.is_beyond_us(moment)) {
+                    let message = "the transaction was not committed: the clock of its node has leapt";
+                    return Err(Refusal::failed(values::SqlState::RETRY, message));
+                }
                 self.admit(Stage::Shards, task).await?;
                 Ok(shard)
             });

@@ -14,7 +14,7 @@ use std::{
 use bucket::{Bucket, LONGEST_WAIT, NARROWEST_LINK};
 use front::Cancel;
 use host::Host;
-use protocol::{Log, Members};
+use protocol::{Clock, Log, Members};
 
 use crate::{
     rpc::refusal::{Cause, Refusal},
@@ -30,6 +30,7 @@ const CUT_OFF: Duration = Duration::from_millis(4250);
 pub struct Health {
     host: Host,
     bucket: Bucket,
+    clock: Arc<Clock>,
     log: Arc<Log>,
     members: Arc<Members>,
     /// The bytes of large changes that are being uploaded.
@@ -41,6 +42,7 @@ impl Health {
         Arc::new(Self {
             host: cx.host.clone(),
             bucket: cx.bucket.clone(),
+            clock: cx.shared.clock.clone(),
             log: cx.log.clone(),
             members: cx.members.clone(),
             staging_bytes: AtomicUsize::default(),
@@ -48,11 +50,11 @@ impl Health {
     }
 
     /// Fails if new work would be in vain, because we have lost our lease or our log is so far behind that
-    /// no answer would be in time. A log that is merely slow serves slowly.
+    /// no answer would be in time. A log that is merely slow serves slowly. Nor do we take work that we could not date.
     pub fn check(&self) -> Result<(), Cause> {
         if self.host.is_stopped() || !self.members.is_member() {
             Err(Cause::Fenced)
-        } else if self.log.lag() > LONGEST_WAIT {
+        } else if self.log.lag() > LONGEST_WAIT || !self.clock.is_current() {
             Err(Cause::BucketSlow)
         } else {
             Ok(())

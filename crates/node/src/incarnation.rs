@@ -131,6 +131,7 @@ impl Incarnation {
         let incarnation = Arc::new_cyclic(|this| Self::assemble(&cx, this));
         incarnation.start_tasks(cx, probation);
         incarnation.peers.greet_peers().await;
+        shared.clock.end_dispute();
         tracing::info!(incarnation = %me, address = shared.config.advertise, "joined the cluster");
         incarnation
     }

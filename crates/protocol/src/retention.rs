@@ -205,7 +205,12 @@ impl Retention {
 
     /// The earliest moment that may be read under `policy`.
     pub fn oldest(&self, policy: Policy) -> Timestamp {
-        policy.horizon.max(self.clock.now().minus(policy.period))
+        policy.horizon.max(self.kept_from(self.clock.now(), policy.period))
+    }
+
+    /// The start of a period that ends `now`, as far as this machine's own clocks agree that it does.
+    fn kept_from(&self, now: Timestamp, period: Duration) -> Timestamp {
+        if period.is_zero() { now } else { now.min(self.clock.vouched_time(period)).minus(period) }
     }
 
     /// How far [`Retention::advance_horizon`] would go, as far as we know.
@@ -217,7 +222,9 @@ impl Retention {
     /// That lags by seconds, which matters only where nothing is to be kept at all.
     fn due_under(&self, Policy { period, horizon, .. }: Policy) -> Timestamp {
         let now = self.clock.now();
-        horizon.max(if period.is_zero() { now } else { now.min(self.clock.bucket_time()).minus(period) })
+        horizon.max(
+            self.kept_from(if period.is_zero() { now } else { now.min(self.clock.bucket_time()) }, period),
+        )
     }
 
     /// Publishes the latest horizon that the period allows, and returns a horizon that is in the bucket.

@@ -73,6 +73,8 @@ struct Conditions {
     conflicting: Set<usize>,
     /// The date that the bucket's clock has stopped at.
     stopped_at: Option<i64>,
+    /// From each of these moments on, the bucket's clock ran at so many percent, starting so many microseconds ahead.
+    errors: Vec<(i64, i64, i64)>,
     /// In microseconds.
     proxy_lead: i64,
     /// How long a request keeps the bucket from the next, and when the last that has come will be done.
@@ -81,6 +83,15 @@ struct Conditions {
     census: Census,
     /// In the bodies of requests and of their answers.
     bytes: Census,
+}
+
+impl Conditions {
+    /// The date that the bucket gave at a true time.
+    fn date_at(&self, time: i64) -> i64 {
+        let error = self.errors.iter().rfind(|(from, ..)| *from <= time);
+        let date = error.map_or(time, |(from, percent, lead)| from + lead + (time - from) * percent / 100);
+        self.stopped_at.map_or(date, |last| date.min(last))
+    }
 }
 
 pub struct SimulatedBucket {
@@ -131,6 +142,11 @@ impl SimulatedBucket {
     /// From now on, no object is listed with a later date than this moment's.
     pub fn stop_clock(&self) {
         self.conditions.lock().stopped_at = Some(self.world.wall_micros());
+    }
+
+    /// Sets the bucket's clock so many seconds ahead of the true time, and lets it run at a `percent` of its speed.
+    pub fn set_clock(&self, seconds_ahead: i64, percent: i64) {
+        self.conditions.lock().errors.push((self.world.wall_micros(), percent, seconds_ahead * 1_000_000));
     }
 
     /// From now on, answers are dated by a proxy whose clock is so many seconds ahead of the bucket's.
@@ -218,7 +234,7 @@ impl SimulatedBucket {
 
     fn date(&self) -> i64 {
         let (now, conditions) = (self.world.wall_micros(), self.conditions.lock());
-        (now - now.rem_euclid(1_000_000)).min(conditions.stopped_at.unwrap_or(now)) + conditions.proxy_lead
+        conditions.date_at(now - now.rem_euclid(1_000_000)) + conditions.proxy_lead
     }
 
     fn count(&self, event: Event) {
@@ -240,9 +256,8 @@ impl SimulatedBucket {
         }
         let last = listed.last().filter(|_| listed.len() == limit).map(|last| &*last.key);
         self.link.pass_markers(prefix, after.unwrap_or_default(), last).await;
-        if let Some(last) = self.conditions.lock().stopped_at {
-            listed.iter_mut().for_each(|object| object.modified = object.modified.min(Some(last)));
-        }
+        let conditions = self.conditions.lock();
+        listed.iter_mut().for_each(|it| it.modified = it.modified.map(|time| conditions.date_at(time)));
         Ok(listed)
     }
 }

@@ -134,6 +134,10 @@ impl Repeats {
         self.evidence.iter().map(|sizes| sizes[0].newest_sent).max().unwrap_or_default()
     }
 
+    pub fn newest_upload_answered(&self) -> Instant {
+        self.uploads[0].newest_sent
+    }
+
     pub fn note_repeat(&self, flight: &mut Flight) {
         flight.was_repeated_among_answers = self.listing_sent > flight.first_sent;
     }

@@ -197,6 +197,10 @@ impl State {
         self.repeats.newest_answered()
     }
 
+    pub fn newest_upload_answered(&self) -> Instant {
+        self.repeats.newest_upload_answered()
+    }
+
     pub fn refuses_hedges(&self) -> bool {
         self.refused_hedges.0 >= REFUSED_HEDGES
     }

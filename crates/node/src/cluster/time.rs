@@ -198,6 +198,9 @@ impl Timekeeper {
     /// Some node's log has passed it, so we hear from the living, and read what the dead have left.
     async fn catch_up(&self, moment: Timestamp) -> Result<(), Refusal> {
         let reached_all = self.exchange_clocks().await.is_some();
+        if moment > self.clock.now() && !self.clock.is_current() {
+            return Err(Cause::BucketSlow.into());
+        }
         if !self.clock.may_be_behind(moment) {
             return Ok(());
         }

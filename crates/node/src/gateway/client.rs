@@ -543,7 +543,7 @@ impl Backend for Client {
     }
 
     fn now(&self) -> Option<i64> {
-        Some(self.node.shared.clock.now().micros())
+        Some(self.node.shared.clock.time_of_day().micros())
     }
 
     async fn agree_on_time(&mut self, cancel: &Cancel) -> Result<Option<i64>, SqlError> {

@@ -170,6 +170,16 @@ impl Task {
         }
     }
 
+    /// The latest time of day that its client's node has given to the new statements of its first part.
+    pub fn dated(&self) -> Option<Timestamp> {
+        let part = match self {
+            Self::Run(part, ..) | Self::Step { part, .. } => part,
+            Self::Coordinate(plan) => plan.parts.first()?,
+            _ => return None,
+        };
+        part.statements.last().map(|it| Timestamp::from_micros(it.now.saturating_add(it.elapsed)))
+    }
+
     /// What its deadline leaves for its shard to be opened. A lock must not wait for that, and a plan opens all its shards together.
     pub fn patience_for_opening(&self, left: Duration) -> Option<Duration> {
         match self {

@@ -9,7 +9,7 @@ use bucket::Bucket;
 use host::Host;
 
 use crate::{
-    clock::{Clock, MOST_SKEW},
+    clock::{Clock, MOST_SKEW, STALE_AFTER},
     keys,
     names::Timestamp,
     wal::Log,
@@ -26,10 +26,11 @@ pub(super) async fn keep_time(host: Host, bucket: Bucket, log: Arc<Log>) {
         loop {
             let due = USUAL_AGE + LOOK_EVERY;
             host.sleep(due.saturating_sub(clock.age_of_bucket_time()).max(LOOK_EVERY)).await;
+            let sent_at = host.now();
             if clock.age_of_bucket_time() >= due
                 && let Some(date) = bucket.date_beside(&keys::log(log.writer())).await
             {
-                clock.see_bucket_time(Timestamp::from_micros(date));
+                clock.see_bucket_time(Timestamp::from_micros(date), sent_at);
             }
         }
     };
@@ -41,14 +42,13 @@ async fn follow_answers(host: &Host, bucket: &Bucket, clock: &Clock) {
     let (mut lead, mut followed) = (0, None);
     loop {
         host.sleep(LOOK_EVERY).await;
-        let Some(date) = bucket.take_date() else { continue };
+        let Some((date, sent_at)) = bucket.take_date() else { continue };
         let (known, age) = (clock.bucket_time(), clock.age_of_bucket_time());
-        if age >= USUAL_AGE || followed == Some(known) {
-            // Only some answers may have passed that proxy, and our clock could never come back from a leap.
-            let date = Timestamp::from_micros(date - lead);
-            if date <= known.plus(age + MOST_SKEW) {
-                clock.see_bucket_time(*followed.insert(date));
-            }
+        // On a slow bucket, a heartbeat's date is old before it is listed.
+        let is_running_out = clock.age_of_date() >= STALE_AFTER * 2 / 3;
+        if age >= USUAL_AGE || is_running_out || followed == Some(known) {
+            clock.see_bucket_time(Timestamp::from_micros(date - lead), sent_at);
+            followed = Some(clock.bucket_time());
         } else {
             let is_another_clock = date.abs_diff(known.micros()) > MOST_SKEW.as_micros() as u64;
             lead = if is_another_clock { date - known.plus(age).micros() } else { 0 };

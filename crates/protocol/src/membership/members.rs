@@ -57,6 +57,10 @@ struct Watched {
     /// ourselves.
     still_for: Duration,
     changed_at: Instant,
+    /// Whether its last heartbeats came on time by our clock, though the bucket's said that ours raced.
+    keeps_our_pace: bool,
+    /// How many in a row have come on time. A node that changes its standing stores one early.
+    beats_on_time: u8,
     /// How many listings had begun when the node last introduced itself. Those listings may be too old to
     /// show it.
     met_at: u64,
@@ -83,6 +87,8 @@ impl Watched {
             newest,
             still_for: Duration::ZERO,
             changed_at: Instant::default(),
+            keeps_our_pace: false,
+            beats_on_time: 0,
             met_at: 0,
             gone: false,
             announced: false,
@@ -112,6 +118,8 @@ struct State {
     listing_since: Option<Instant>,
     /// When our last heartbeat was answered, which is about when our peers could first see it.
     renewed_at: Instant,
+    /// When that one was first sent.
+    beat_sent_at: Instant,
     in_touch_at: Instant,
     /// When we sent the last write to our log that [stood in](Members::stand_in_for_heartbeats) for one.
     stood_in_at: Option<Instant>,
@@ -407,8 +415,10 @@ impl Members {
         let Location { node, address } = &self.location;
         let suffix = if self.state.lock().is_on_standby { STANDBY } else { "" };
         let key = keys::heartbeat(self.log.writer(), *node, address) + suffix;
+        let sent_at = self.host.now();
         self.bucket.put(&key, self.beat().encode(self.host.random())).await;
-        self.state.lock().renewed_at = self.host.now();
+        let mut state = self.state.lock();
+        (state.beat_sent_at, state.renewed_at) = (sent_at, self.host.now());
     }
 
     async fn renew(self: Arc<Self>) {
@@ -459,26 +469,25 @@ impl Members {
             state.listings_begun += 1;
             state.listings_begun
         };
-        let began = self.host.now();
+        let (began, beat_sent_at) = (self.host.now(), self.state.lock().beat_sent_at);
         let listed = self.time_marks.list_nodes(self.log.clock()).await;
         let bar = listed.iter().filter_map(|it| keys::parse_bar(&it.key)).max().unwrap_or(0);
         format::stop_if_newer("the cluster", bar);
         self.state.lock().bar = bar;
-        // A time mark is never rewritten, so a date that was wrong would stay wrong.
-        let of_nodes = listed.iter().filter(|mark| keys::parse_mark(&mark.key).is_some());
-        let newest = of_nodes.filter_map(|mark| mark.modified).max().map(Timestamp::from_micros);
-        // The bucket's clock may be set back, but old heartbeats do not show that.
-        let is_beating = self.host.now() - self.state.lock().renewed_at < BEAT_EVERY;
-        if let Some(newest) = newest.filter(|&it| is_beating || it > self.log.clock().bucket_time()) {
-            self.log.clock().see_bucket_time(newest);
+        let seen = marks::read(listed);
+        // A mark that is no longer rewritten would keep a date that was wrong.
+        if let Some(date) = seen.get(&self.log.writer()).and_then(|marks| marks.date) {
+            self.log.clock().see_bucket_time(Timestamp::from_micros(date), beat_sent_at);
         }
-        self.observe(number, marks::read(listed));
+        self.observe(number, seen);
         self.bucket.note_clock_speed(self.clock_speed());
+        self.log.clock().note_speed(self.clock_speed());
         self.state.lock().listed_as_of = Some(began);
         *completed = number;
     }
 
     fn observe(&self, listing: u64, seen: BTreeMap<IncarnationId, Marks>) {
+        let seems_to_race = self.does_our_clock_race();
         let (now, me, mut state) = (self.host.now(), self.log.writer(), self.state.lock());
         // A longer gap between listings means that we were paused or cut off ourselves, so it must not
         // count against our peers.
@@ -499,6 +508,7 @@ impl Members {
         let mut have_beaten = false;
         // If the bucket takes none of our heartbeats either, that is nobody's fault.
         let longest_term = if now - state.renewed_at < LEASE_TERM { LONGEST_TERM } else { Duration::MAX };
+        let third_last_beat = state.beats_seen_at.get(2).copied().unwrap_or_default();
         for (node, marks) in seen {
             let (location, beat) = marks.beat.unwrap_or_default();
             let id = location.node;
@@ -516,13 +526,19 @@ impl Members {
                 watched.still_for += watched_for;
                 watched.bucket_time = (watched.bucket_time.0 + step, watched.bucket_time.1.max(step));
             } else {
+                let is_on_time =
+                    watched.stored.is_some() && now - watched.changed_at <= BEAT_EVERY + 2 * WATCH_EVERY;
+                watched.beats_on_time = if is_on_time { watched.beats_on_time.saturating_add(1) } else { 0 };
+                watched.keeps_our_pace = seems_to_race && watched.beats_on_time >= 3;
                 watched.member.beat_at = watched.changed_at;
                 (watched.stored, watched.still_for, watched.changed_at) = (Some(beat), Duration::ZERO, now);
                 watched.bucket_time = Default::default();
             }
             let (moved, leap) = watched.bucket_time;
-            let term =
-                if our_date.is_some() && moved - leap < OUTDATED_BY { longest_term } else { LEASE_TERM };
+            // Where two nodes' clocks agree, it is the bucket's that is slow.
+            let is_outdated =
+                moved - leap >= OUTDATED_BY || watched.keeps_our_pace && third_last_beat > watched.changed_at;
+            let term = if our_date.is_none() || is_outdated { LEASE_TERM } else { longest_term };
             if marks.gone || self.has_departed(node) {
                 self.give_up(node, watched, "the bucket says so");
             } else if watched.still_for >= term {

@@ -18,6 +18,7 @@ mod counters;
 mod crowding;
 mod crowds;
 mod cursors;
+mod dates;
 mod deadlines;
 mod draws;
 mod errands;
@@ -169,6 +170,13 @@ pub const STORIES: &[Story] = &stories![
     bystanders::time_goes_on_while_the_heartbeats_are_throttled in watched_trio,
     bystanders::time_goes_on_while_every_listing_fails in watched_trio,
     bystanders::a_wrong_date_comes_while_every_listing_fails in watched_trio,
+    dates::commits_are_dated_rightly_after_an_outage in dates::prepare,
+    dates::commits_are_dated_rightly_after_a_pause in dates::prepare,
+    dates::a_node_whose_clocks_have_leapt_dates_nothing in dates::prepare,
+    dates::a_frozen_node_follows_the_buckets_clock in dates::prepare,
+    dates::the_buckets_clock_leaps in dates::prepare,
+    dates::history_outlives_a_restart_while_the_buckets_clock_is_ahead in dates::prepare,
+    dates::one_of_a_pair_vanishes_while_the_buckets_clock_is_slow in verdicts::pair,
     bystanders::idle_databases_open_while_the_heartbeats_are_throttled in |setup| {
         watched_trio(setup);
         (setup.node.snapshot_after, setup.node.clean_up_after) = (millis(500), millis(150));
