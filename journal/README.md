@@ -54,6 +54,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | ownership | [A list compares editions, and claims no idle group](listing-the-fleet.md) | current |
 | ownership | [A busy database moves only if its node is strained](moving-for-load.md) | current |
 | ownership | [Restarting over real data](restarting-over-real-data.md) | current |
+| ownership | [One advisory map names few owners](the-map-of-owners.md) | current |
 | ownership | [Where a mass restart waits](where-a-restart-waits.md) | current |
 | ownership | [One node winds a dead log up, and a last floor replaces the floor re-check](winding-up-a-log.md) | current |
 | ownership | [How many takeovers at once](many-takeovers-at-once.md) | replaced |
@@ -387,6 +388,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [An erased merchant's rows stayed in the bucket, and in exports](bug-an-erased-merchant-stays.md) | fixed |
 | history | [A backup that nodes had overtaken left rows for ever](bug-an-overtaken-backup-left-rows.md) | fixed |
 | history | [A database that was damaged in both buckets stopped every backup](bug-damage-in-both-buckets-stopped-every-backup.md) | fixed |
+| history | [Commits were dated at the start of an outage, and a leap of the bucket's clock ended all history](bug-dates-after-an-outage-or-a-leap.md) | fixed |
 | history | [Debezium missed the commits between its snapshot and its stream](bug-debezium-missed-commits-after-its-snapshot.md) | fixed |
 | history | [Debezium published 0 for NULL after DROP NOT NULL](bug-debezium-turned-null-into-zero.md) | fixed |
 | history | [Dropping a merchant's slot dropped the fleet's](bug-dropping-a-merchants-slot-dropped-the-fleets.md) | fixed |

@@ -15,6 +15,7 @@ Found by independent tests of db2d051f, run by models.
 Each date now comes with the earliest time at which its write can have been sent. The time of *seeing* it is no use: the first listing after an outage shows a heartbeat from before.
 A node whose newest date may be 12 s old takes no work as an owner.
 Those are the bucket's seconds. At first they were the node's, and `a_racing_clock_does_not_flood_a_bucket_of_100_requests_a_second` failed: at 15 times the speed, every date was stale before it came.
+That test failed once more after this was mended, at a later seed, and the cause was not found. With the map of owners, which deals the seeds anew, it passes, and so do 600 seeds of its story at 100 requests a second.
 
 That is not enough, because `now()` is drawn by the client's node, before any owner is asked, and a retry inside that node keeps it.
 

@@ -1,11 +1,11 @@
 //! `status`: what each node says about itself, or who owns one database.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Context;
 use bucket::{Bucket, ClassReport};
 use host::Host;
-use node::{NodeStatus, Target};
+use node::{Need, NodeStatus, Role, Target};
 use protocol::{Clock, Directory, Retention, ShardId, Tuning};
 use serde_json::json;
 
@@ -37,7 +37,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let bucket = args.location.open_cluster(&host).await?;
     let show = async {
         let most = if args.database.is_some() { usize::MAX } else { args.databases };
-        let mut nodes = visitor(&host, &bucket).await?.statuses(most).await;
+        let visitor = visitor(&host, &bucket).await?;
+        let (mut nodes, roles) = tokio::join!(visitor.statuses(most), visitor.roles());
+        let map = MapStatus::of(roles);
         nodes.sort_by(|one, other| one.0.cmp(&other.0));
         if let Some(name) = &args.database {
             return show_database(&bucket, &nodes, name, args.json).await;
@@ -47,7 +49,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             let history = History::read(&host, &bucket, &nodes).await?;
             println!(
                 "{:#}",
-                json!({"nodes": entries.collect::<Vec<_>>(), "dollars": dollars, "history": history})
+                json!({"nodes": entries.collect::<Vec<_>>(), "dollars": dollars, "history": history, "map": map})
             );
         } else if nodes.is_empty() {
             if let Err(why) = Target::new(&host, &bucket).standing().await?.expect_cluster() {
@@ -56,6 +58,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             println!("No node is running.");
         } else {
             show_nodes(&nodes);
+            map.iter().for_each(MapStatus::show);
             show_busiest(&nodes, args.databases);
             show_doubts(&nodes);
             show_requests(&nodes);
@@ -159,6 +162,62 @@ fn show_flow(nodes: &Nodes) {
         if *waiting_writers > 0 {
             println!("{address} has {waiting_writers} writes waiting for the bucket to catch up.");
         }
+    }
+}
+
+/// Who owns, and why.
+#[derive(serde::Serialize)]
+struct MapStatus {
+    /// Neither is there while every node owns because no map has been needed.
+    number: Option<u64>,
+    reason: Option<String>,
+    owners: Vec<Owner>,
+    spares: Vec<String>,
+    nodes_needed: Need,
+}
+
+#[derive(serde::Serialize)]
+struct Owner {
+    address: String,
+    groups: u16,
+    busy_percent: u16,
+    cache_percent: u16,
+}
+
+impl MapStatus {
+    fn of(roles: BTreeMap<String, Role>) -> Option<Self> {
+        let newest =
+            roles.values().map(|it| it.map.clone()).max_by_key(|map| map.as_ref().map(|it| it.number))?;
+        let nodes_needed = Need::of(roles.values().map(|it| it.workload));
+        let (spares, owners): (Vec<_>, Vec<_>) = roles.into_iter().partition(|(_, role)| role.is_spare);
+        let owner = |(address, Role { workload: it, .. })| Owner {
+            address,
+            groups: it.groups,
+            busy_percent: it.busy.max(it.load),
+            cache_percent: it.fullness,
+        };
+        Some(Self {
+            number: newest.as_ref().map(|it| it.number),
+            reason: newest.map(|it| it.reason.to_string()),
+            owners: owners.into_iter().map(owner).collect(),
+            spares: spares.into_iter().map(|(address, _)| address).collect(),
+            nodes_needed,
+        })
+    }
+
+    fn show(&self) {
+        match self.number.zip(self.reason.as_ref()) {
+            Some((number, reason)) => {
+                println!("\n{:<22} {:>7} {:>7} {:>7}", "owner", "groups", "busy", "cache");
+                for Owner { address, groups, busy_percent, cache_percent } in &self.owners {
+                    println!("{address:<22} {groups:>7} {busy_percent:>6}% {cache_percent:>6}%");
+                }
+                println!("Map {number} was written because {reason}. Spare nodes: {}.", self.spares.len());
+            }
+            None => println!("\nThere is no map, so every node owns databases."),
+        }
+        let Need { processors, caches } = self.nodes_needed;
+        println!("Nodes needed: {processors} for the load, and {caches} to cache the open databases.");
     }
 }
 

@@ -40,6 +40,10 @@ pub struct Tuning {
     pub most_open: Option<usize>,
     /// How long a dead node's sealed log is left before we clean it up, so that clients' takeovers go first.
     pub clean_up_after: Duration,
+    /// How many nodes own databases in a new cluster, whose load is not known yet.
+    pub first_owners: usize,
+    /// For how long the owners must have been quiet before the map names fewer.
+    pub shed_owners_after: Duration,
     /// A run that needs more steps than this starts again on a thread of its own. The default is about 2 ms.
     pub inline_steps: u64,
     /// For a simulation, in which transactions would otherwise reach a lane one by one.
@@ -60,6 +64,8 @@ impl Default for Tuning {
             snapshot_bytes: 8 << 20,
             expire_every: Duration::from_secs(10),
             clean_up_after: Duration::from_secs(30),
+            first_owners: 16,
+            shed_owners_after: Duration::from_secs(600),
             inline_steps: 100_000,
             purge_after: Duration::from_secs(24 * 3600),
             most_open: None,

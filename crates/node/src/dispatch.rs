@@ -136,6 +136,7 @@ impl Handler for Incarnation {
             Request::RecoverLog(dead) => {
                 Box::pin(async move { plain(self.recovery.recover_for_peer(dead).await) })
             }
+            Request::Role => Box::pin(std::future::ready(plain(Ok(Reply::Role(self.mapper.role()))))),
             Request::Status { shards } => {
                 Box::pin(async move { plain(Ok(Reply::Status(Box::new(self.status(shards))))) })
             }
@@ -167,6 +168,11 @@ impl Handler for Incarnation {
             Notice::StandBy(shard, head) => self.standbys.hear(shard, *head),
             Notice::Opened(term) => self.sequencing.hear_of_successor(term),
             Notice::Alive(node) => self.members.hear_stand_in(node),
+            Notice::Workload(node, workload) => self.mapper.hear(node, workload),
+            Notice::MapChanged => {
+                let members = self.members.clone();
+                self.host.duty(async move { members.refresh().await });
+            }
             Notice::Unsteady => self.peers.hear_of_hiccups(),
             Notice::RetentionChanged => {
                 let retention = self.shared.retention.clone();

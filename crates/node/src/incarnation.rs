@@ -19,6 +19,7 @@ use crate::{
         cleanup::Cleanup,
         court::Court,
         judge::{SILENT_FOR, subjects_of},
+        mapper::Mapper,
         observer::Observer,
         probation::Probation,
         recovery::Recovery,
@@ -86,6 +87,7 @@ pub struct Incarnation {
     pub shards: Arc<Shards>,
     pub heir: Arc<Heir>,
     pub standbys: Arc<Standbys>,
+    pub mapper: Arc<Mapper>,
     pub placement: Arc<Placement>,
     pub sequencing: Arc<Sequencing>,
     /// The writes to each shard, with when they came.
@@ -179,7 +181,8 @@ impl Incarnation {
         let shards = Shards::new(cx, &health, &router, &recovery, &snapshotter, &groups, &pins.bequests);
         let handovers =
             Handovers::new(cx, &health, &prover, &peers, &router, &snapshotter, &shards, &notifier);
-        let placement = Placement::new(cx, &health, &peers, &court, handovers, &shards);
+        let mapper = Mapper::new(cx, &peers);
+        let placement = Placement::new(cx, &health, &peers, &court, &mapper, handovers, &shards);
         let participant =
             Participant::new(cx, &health, &peers, &pins, &runner, &locker, &backpressure, &writer);
         let coordinator = Coordinator::new(cx, &health, &peers, &router, &sequencing);
@@ -233,6 +236,7 @@ impl Incarnation {
             purger,
             backpressure,
             shards,
+            mapper,
             placement,
             sequencing,
             local,
@@ -273,6 +277,7 @@ impl Incarnation {
         host.duty(self.clone().tick());
         host.duty(self.clone().balance_memory());
         host.duty(self.pins.clone().end_unclaimed(self.peers.clone()));
+        host.duty(self.mapper.clone().keep_mapping());
         host.duty(self.placement.clone().balance());
         host.duty(self.placement.clone().flee_slow_log());
         host.duty(self.admission.clone().serve_queues(host.clone()));

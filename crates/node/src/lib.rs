@@ -45,9 +45,11 @@ pub use admin::{
     inspector::Inspector,
     visitor::{Loan, Visitor, until_heartbeat},
 };
+pub use cluster::planner::Need;
 pub use config::{Config, Tuning};
 pub use gateway::client::Client;
 pub use protocol::NodeId;
+pub use rpc::workload::Role;
 pub use rpc::{
     channel::peer_format,
     secure::{ClusterKey, SecureNetwork},
@@ -146,6 +148,10 @@ impl Node {
 
     pub fn status(&self) -> NodeStatus {
         self.incarnations.current().status(usize::MAX)
+    }
+
+    pub fn role(&self) -> Role {
+        self.incarnations.current().mapper.role()
     }
 
     /// How many versions it has pinned, and how many bytes of its pool are taken.

@@ -234,6 +234,12 @@ impl PageStore {
         }
     }
 
+    /// About how many pages the larger of the two caches holds.
+    pub fn cached_pages_at_most(&self) -> u64 {
+        let disk_bytes = self.disk.as_ref().and_then(|disk| disk.capacity_bytes()).unwrap_or(0);
+        self.full_capacity.max(disk_bytes) / PAGE_FOOTPRINT as u64
+    }
+
     pub fn stats(&self) -> CacheStats {
         let disk_bytes = self.disk.as_ref().map_or(0, |disk| disk.used_bytes());
         CacheStats { memory_bytes: self.memory.weight(), disk_bytes, ..*self.totals.lock() }

@@ -13,6 +13,7 @@
 //! audit/<time>-<random>                 lines of the audit log that standard error did not take; only operators read them
 //! nodes/<incarnation>-at-<node>-<address>   heartbeat; also -gone
 //! nodes/-time-<moment>                  the latest moment that a client has been told
+//! nodes/map-<number>                    which nodes should own databases; from format 14; only the last is kept
 //! nodes/upgrade-<format>                the bar: no build may run that cannot read this format
 //! cluster/groups                        every database is in a directory
 //! <group's first digits>/lease/<group>/<epoch>-<revision>.main   directories, newest first; each has a copy, !witness
@@ -42,6 +43,7 @@ pub const NODES: &str = "nodes/";
 /// Time marks sort before the heartbeats, so that a listing can begin past those that were deleted.
 const TIME_MARK: &str = "nodes/-time-";
 pub const PAST_TIME_MARKS: Option<&str> = Some("nodes/0");
+const MAP: &str = "nodes/map-";
 const TIME_MARK_OF_FORMAT_11: &str = "nodes/time-";
 /// What the signpost of the time marks is named after.
 pub(crate) const TIME: &str = "cluster/time/";
@@ -132,6 +134,14 @@ pub fn parse_mark(key: &str) -> Option<(IncarnationId, Option<(NodeId, String)>)
     let (node, address) = kind.strip_prefix("at-")?.split_once('-')?;
     let (node, address) = (NodeId::parse(node)?, unescape(address)?);
     (key == heartbeat(of, node, &address)).then_some((of, Some((node, address))))
+}
+
+pub fn map(number: u64) -> String {
+    numbered(MAP.to_owned(), number)
+}
+
+pub fn map_number(key: &str) -> Option<u64> {
+    number_in(MAP, key)
 }
 
 pub(crate) fn bar(format: u8) -> String {

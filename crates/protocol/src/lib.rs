@@ -41,7 +41,9 @@ pub use commit::{
     Ballot, DecisionQuery, DecisionReport, Decisions, Doomed, Outcome, Proposal, Resolver, Sealed, Sequencer,
     Sequencers, VOTE_TIME, dependency,
 };
-pub use membership::{Beat, LEASE_TERM, Location, Member, Members, Roster, upgrade};
+pub use membership::{
+    Beat, LEASE_TERM, Location, MapReason, Member, Members, OwnerMap, Roster, StoredMaps, upgrade,
+};
 pub use names::{
     Decision, Epoch, GroupId, IncarnationId, NodeId, Position, ShardId, SnapshotId, Term, Timestamp, TxnId,
     Version,

@@ -33,7 +33,7 @@ impl fmt::Debug for IncarnationId {
 
 /// Identifies a node across its incarnations and restarts. Shards are placed by it, so that they return to
 /// the caches that hold them. It is only a hint: nothing goes wrong if it changes, or if two nodes share one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct NodeId(pub u64);
 
 impl NodeId {

@@ -41,7 +41,7 @@ impl Default for Tuning {
             compact_bytes: 64 << 20,
             spared_bytes: 32 << 10..16 << 20,
             trim_every: Duration::from_secs(1),
-            gaps_per_term: 2048,
+            gaps_per_term: 8192,
             retention: Duration::from_secs(24 * 3600),
         }
     }

@@ -113,6 +113,10 @@ impl Cluster {
         Some(self.started(node)?.node.get()?.status())
     }
 
+    pub fn role(&self, node: usize) -> Option<node::Role> {
+        Some(self.started(node)?.node.get()?.role())
+    }
+
     pub fn kept_for_statements(&self, node: usize) -> Option<(usize, usize)> {
         Some(self.started(node)?.node.get()?.kept_for_statements())
     }

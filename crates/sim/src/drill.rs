@@ -11,6 +11,7 @@ use std::{
 
 use futures::{future::join_all, join};
 use host::Instant;
+use node::NodeStatus;
 
 use crate::{
     Cluster, Weather, millis,
@@ -36,10 +37,10 @@ pub struct Drill {
     /// Harm one node as the measuring begins, until it ends
     #[arg(long, conflicts_with = "restart")]
     fault: Option<Fault>,
-    /// Harm the sequencer, and not another node
+    /// Harm the sequencer, and not another node that owns databases
     #[arg(long, requires = "fault")]
     sequencer: bool,
-    /// Nodes that lose a third of their time, in stalls of up to half a second
+    /// Nodes that lose a third of their time, in stalls of up to half a second. Owners come first
     #[arg(long, default_value_t = 0, value_name = "NODES")]
     starved: usize,
     /// Requests to the bucket that get 503
@@ -58,13 +59,19 @@ impl Drill {
         cluster.log_in(0).await.ok()?.query(payment).await.ok()?;
         let statuses = Vec::from_iter(cluster.machines().filter_map(|node| cluster.status(node)));
         let (_, sequencer) = statuses.iter().filter_map(|it| it.term.as_ref()).max()?;
-        let victim = statuses.iter().position(|it| (it.incarnation == *sequencer) == self.sequencer)?;
+        let will_do = |it: &NodeStatus| match self.sequencer {
+            true => it.incarnation == *sequencer,
+            false => it.incarnation != *sequencer && it.shards > 0,
+        };
+        let victim = statuses.iter().position(will_do)?;
         let owned = statuses[victim].busiest.iter().filter_map(|it| it.database[1..].parse().ok()).collect();
         Some(Toll { victim, owned, ..Toll::default() })
     }
 
     pub async fn inflict(&self, cluster: &Cluster, victim: Option<usize>, lasts: Duration) {
-        let starved = cluster.machines().filter(|&node| Some(node) != victim).take(self.starved);
+        let mut starved = Vec::from_iter(cluster.machines().filter(|&node| Some(node) != victim));
+        starved.sort_by_key(|&node| cluster.role(node).is_some_and(|it| it.is_spare));
+        let starved = starved.into_iter().take(self.starved);
         join!(join_all(starved.map(|node| starve(cluster, node, lasts))), self.harm(cluster, victim, lasts));
     }
 

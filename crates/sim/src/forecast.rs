@@ -34,6 +34,9 @@ const WARM_UP: Duration = secs(3);
 pub struct Forecast {
     #[arg(long, default_value_t = 3)]
     nodes: usize,
+    /// How many of them own databases. Work takes no time here, so load adds none [default: as a new cluster begins]
+    #[arg(long)]
+    owners: Option<usize>,
     /// Transactions a second: half reads, 40% writes and 10% payments
     #[arg(long, default_value_t = 200)]
     rate: u32,
@@ -141,6 +144,7 @@ impl Forecast {
         (setup.bucket_latency, setup.network_latency) =
             (self.latency, Duration::from_micros(2 * self.hop_micros));
         (setup.cache_bytes, setup.memory_bytes) = (256 << 20, 4 << 30);
+        setup.node.first_owners = self.owners.unwrap_or(setup.node.first_owners);
         executor.make_work_free();
         let cluster = Cluster::new(&executor, setup);
         let figures = executor.block_on(self.measure(&cluster));
@@ -151,6 +155,10 @@ impl Forecast {
 
     async fn measure(&self, cluster: &Cluster) -> Result<Figures, String> {
         join_all(cluster.machines().map(|node| cluster.join(node))).await;
+        if self.nodes > cluster.setup.node.first_owners {
+            let has_map = |node| cluster.role(node).is_some_and(|it| it.map.is_some());
+            cluster.until(secs(10), async || cluster.machines().all(has_map)).await;
+        }
         let clients = &Clients::new(cluster, self.merchants, self.connections);
         let merchants = || stream::iter(0..self.merchants as usize).map(Ok);
         merchants().try_for_each_concurrent(20 * self.nodes, |merchant| clients.create(merchant)).await?;

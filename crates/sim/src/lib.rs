@@ -29,6 +29,7 @@ mod forecast;
 mod impairment;
 mod link;
 mod liveness;
+mod maps;
 mod network;
 mod overload;
 mod partial;

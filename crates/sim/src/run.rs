@@ -242,6 +242,9 @@ pub async fn tidy(cluster: &Cluster) -> Result<(), String> {
         marks.retain(|mark| !heartbeats.iter().any(|heartbeat| mark.starts_with(heartbeat)));
         // The latest time mark stays for ever. One before it stays if its deleter has died.
         marks.retain(|mark| !mark.starts_with("nodes/-time-"));
+        // So does the newest map.
+        let newest = cluster.stored_maps().into_iter().max().map(protocol::keys::map);
+        marks.retain(|mark| Some(mark) != newest.as_ref());
         marks
     };
     let is_tidy = cluster.until(TIDYING_LIMIT, async || left_over().is_empty()).await;

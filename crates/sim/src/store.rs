@@ -161,7 +161,12 @@ impl SimulatedBucket {
 
     /// Stores an object that is none of the cluster's.
     pub fn plant(&self, key: &str) {
-        self.objects.objects().insert(key.into(), "not ours".into());
+        self.replace(key, "not ours".into());
+    }
+
+    /// Stores an object behind the cluster's back, whatever the key holds.
+    pub fn replace(&self, key: &str, body: Bytes) {
+        self.objects.objects().insert(key.into(), body);
     }
 
     /// Loses an object, which breaks the bucket's contract. Returns whether there was one.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::{FutureExt, future::join_all};
 
 use crate::{
-    Cluster, Halt, Harm, Point, Setup, Side, Verb, Weather, liveness::ANSWERED_WITHIN, millis,
+    Cluster, Halt, Harm, Point, Setup, Side, Verb, Weather, liveness::ANSWERED_WITHIN, maps::MISHAPS, millis,
     network::CLIENTS, partial::PARTIAL_FAULTS, secs, sickness::SICKNESSES, store::KINDS,
 };
 
@@ -37,10 +37,12 @@ enum Fault {
     Join,
     /// One of the [`PARTIAL_FAULTS`].
     Partial,
+    /// One of the [`MISHAPS`].
+    Map,
 }
 
 /// More often those that lead to a takeover.
-const FAULTS: [Fault; 27] = {
+const FAULTS: [Fault; 29] = {
     use Fault::*;
     [
         Strike,
@@ -70,6 +72,8 @@ const FAULTS: [Fault; 27] = {
         Partial,
         Partial,
         Partial,
+        Map,
+        Map,
     ]
 };
 
@@ -224,6 +228,7 @@ async fn inflict(cluster: &Cluster, fault: Fault, lasts: Duration, climate: Weat
     .map(|harm| cluster.harm(harm));
     match fault {
         Fault::Partial => dice.pick(&PARTIAL_FAULTS).inflict(cluster, node, lasts).await,
+        Fault::Map => dice.pick(&MISHAPS).inflict(cluster, lasts).await,
         Fault::Strike => strike(cluster, node, lasts).await,
         Fault::StrikeAtPoint => strike_at(cluster, any_point(cluster), lasts).await,
         Fault::StrikeSuccessor => {

@@ -193,3 +193,58 @@ async fn a_report_whose_reader_has_gone_ends_quietly() -> Result<()> {
     assert_eq!((ended.status.code(), &*String::from_utf8(ended.stderr)?), (Some(141), ""));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_and_metrics_show_the_map_and_spares_serve_clients() -> Result<()> {
+    const NODES: usize = 18;
+    let (dir, ports) =
+        (tempfile::tempdir()?, (0..NODES).map(|_| Port::any()).collect::<Result<Vec<_>, _>>()?);
+    let mut options = options(dir.path(), NODES, &[]);
+    for (node, port) in options.nodes.iter_mut().zip(&ports) {
+        node.args.extend(["--http-listen".into(), port.address().to_string()]);
+    }
+    let (cluster, mut map) = (Cluster::start(options).await?, Value::Null);
+    let count = |list: &Value| list.as_array().map_or(0, Vec::len);
+    eventually("two nodes are spare", async || {
+        map = serde_json::from_str::<Value>(&printed(&cluster, &["status", "--json"]).await?)?["map"].take();
+        Ok((count(&map["owners"]), count(&map["spares"])) == (16, 2))
+    })
+    .await?;
+    let text = printed(&cluster, &["status"]).await?;
+    assert!(text.contains(" was written because ") && text.contains("Nodes needed: "), "{text}");
+    let sum = async |name| -> Result<f64> {
+        let of_each = ports.iter().map(|port| metric(port.address(), name));
+        Ok(futures::future::try_join_all(of_each).await?.into_iter().sum())
+    };
+    eventually("the metrics agree", async || {
+        Ok((sum("spare").await?, sum("nodes_needed{for=\"caches\"}").await?) == (2.0, 1.0))
+    })
+    .await?;
+
+    let is_spare = |&node: &usize| map["spares"][0] == cluster.node(node).peer.to_string();
+    let mut client = connect(&cluster, (0..NODES).find(is_spare).unwrap()).await?;
+    for number in 0..60 {
+        insist(
+            &mut client,
+            &format!("CREATE DATABASE m{number}; CREATE TABLE m{number}.t AS SELECT {number} AS n"),
+        )
+        .await?;
+    }
+    let at_spares = format!(
+        "SELECT count(*) FROM pg_cluster.databases WHERE node IN ('{}', '{}')",
+        map["spares"][0].as_str().unwrap(),
+        map["spares"][1].as_str().unwrap()
+    );
+    assert_eq!(rows(&mut client, &at_spares).await?, r#"[["0"]]"#);
+
+    let owner = rows(&mut client, "SELECT node FROM pg_cluster.databases WHERE name = 'm0'").await?;
+    let is_owner = |&node: &usize| owner == format!("[[\"{}\"]]", cluster.node(node).peer);
+    cluster.node((0..NODES).find(is_owner).unwrap()).kill().await;
+    for number in 0..60 {
+        assert_eq!(
+            rows(&mut client, &format!("SELECT n FROM m{number}.t")).await?,
+            format!("[[\"{number}\"]]")
+        );
+    }
+    Ok(())
+}

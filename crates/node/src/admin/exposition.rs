@@ -36,6 +36,7 @@ impl Incarnation {
             flow.limits.iter().map(|&(limit, _)| (limit.name(), u64::from(flow.binding == Some(limit))));
         let troubles =
             [("resent", requests.resent), ("throttled", requests.throttled), ("failed", requests.failed)];
+        let need = self.mapper.need();
         let memory = [
             ("cache", cache.memory_bytes),
             ("changes", status.dirty_bytes as u64),
@@ -60,6 +61,10 @@ impl Incarnation {
             ready, "Whether this node should be sent clients"
                 => ConstGauge::new(u32::from(self.trouble().is_none()));
             live_nodes, "Nodes that this one takes to be alive" => ConstGauge::new(status.live_nodes);
+            spare, "Whether the map leaves this node to serve clients and stand by"
+                => ConstGauge::new(u32::from(self.mapper.role().is_spare));
+            nodes_needed, "How many nodes the load needs. One node says so, and the others say 0"
+                => gauges("for", [("processors", need.processors as u64), ("caches", need.caches as u64)]);
             databases, "Databases that this node owns and has open" => ConstGauge::new(status.shards);
             log_lag_seconds, "How long the oldest log write has been in flight" => seconds(status.log_lag_ms);
             fences, "Times that this node lost all its leases" => metrics.fences.clone();

@@ -3,7 +3,7 @@
 //! A copy of a bucket has the original's key and heartbeats, so the original's nodes answer for it too. That a node
 //! serves *this* bucket shows only in what it writes here.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use bucket::Bucket;
 use futures::future::join_all;
@@ -13,6 +13,7 @@ use tokio::io::{ReadHalf, WriteHalf};
 use values::SqlError;
 
 use crate::{
+    cluster::mapper::MAPPED_FORMAT,
     rpc::{
         channel::{Frame, Inbox, Outbox},
         link::HANG_UP_AFTER,
@@ -21,6 +22,7 @@ use crate::{
         readers,
         refusal::{Cause, Refusal},
         status::NodeStatus,
+        workload::Role,
     },
     shard::pins::PIN_TERM,
 };
@@ -56,6 +58,26 @@ impl Visitor {
     pub async fn statuses(&self, most_shards: usize) -> Vec<(String, Option<NodeStatus>)> {
         let ask = async |node: Node| (node.1.to_string(), self.status(&node, most_shards).await);
         join_all(Members::survey(&self.bucket).await.into_iter().map(ask)).await
+    }
+
+    /// The part in the map of each node that answers, by its address. There is none before an upgrade is finished.
+    pub async fn roles(&self) -> BTreeMap<String, Role> {
+        if bucket::format::active() < MAPPED_FORMAT {
+            return BTreeMap::new();
+        }
+        let ask = async |node: Node| match self
+            .host
+            .timeout(HANG_UP_AFTER, self.call(&node, None, Request::Role))
+            .await?
+        {
+            Ok(Reply::Role(role)) => Some((node.1.to_string(), role)),
+            _ => None,
+        };
+        join_all(Members::survey(&self.bucket).await.into_iter().map(ask))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     pub(super) async fn running(&self) -> Vec<Node> {

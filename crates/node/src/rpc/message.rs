@@ -20,6 +20,7 @@ use super::{
     refusal::Refusal,
     status::NodeStatus,
     testimony::{Symptom, Testimony},
+    workload::{Role, Workload},
 };
 use crate::proof::{Counts, Proven};
 
@@ -299,6 +300,8 @@ pub enum Request {
     Ended(Vec<Token>),
     /// May a group of yours still come to this node, which is leaving? From format 13 on.
     MayGive(IncarnationId),
+    /// What is your part in the map? From format 14.
+    Role,
 }
 
 impl Request {
@@ -366,6 +369,10 @@ pub enum Notice {
     Opened(Term),
     /// The bucket refuses this node's heartbeats, but has just taken a write to its log. From format 13.
     Alive(IncarnationId),
+    /// For the writer of the map. From format 14.
+    Workload(IncarnationId, Workload),
+    /// A hint to list the maps. From format 14.
+    MapChanged,
 }
 
 /// Whether a shard holds a database. If two of these are equal, it did not change between them.
@@ -493,6 +500,7 @@ pub enum Reply {
     Done,
     Ended(Vec<Token>),
     MayGive(bool),
+    Role(Role),
 }
 
 impl Reply {

@@ -28,4 +28,5 @@ pub mod server;
 pub mod status;
 pub mod testimony;
 mod witness;
+pub mod workload;
 pub mod writers;

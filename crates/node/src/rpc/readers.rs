@@ -40,7 +40,10 @@ pub fn restrict(request: Request) -> Result<Request, Refusal> {
     let refusal =
         || Refusal::failed(SqlState::INSUFFICIENT_PRIVILEGE, "only a node of this cluster may ask that");
     let (shard, task, resolve) = match request {
-        Request::Status { .. } | Request::Moment | Request::Catalog { survey: Survey::At(_), .. } => {
+        Request::Status { .. }
+        | Request::Role
+        | Request::Moment
+        | Request::Catalog { survey: Survey::At(_), .. } => {
             return Ok(request);
         }
         Request::Owner { shard, task, resolve, .. } => (shard, task, resolve),

@@ -80,8 +80,11 @@ impl Heir {
     }
 
     /// Whether the logs of those who have gone since the `former` roster are recovered, and our share of their shards is
-    /// nearly open. Every node is an heir, so ours stands for the others'.
+    /// nearly open. Every owner is an heir, so ours stands for the others'. A spare cannot tell.
     pub fn has_caught_up(&self, former: &Roster) -> bool {
+        if self.members.roster().is_spare(self.me) {
+            return false;
+        }
         former.live.keys().all(|&it| !self.members.has_departed(it) || self.recovery.logs.has_recovered(it))
             && self.shards.count_opening() <= SHARDS_AT_ONCE
     }

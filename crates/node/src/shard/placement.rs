@@ -1,4 +1,4 @@
-//! When groups move between living nodes: home when a node joins, away from one that is overloaded,
+//! When groups move between living nodes: home when a node joins or the map changes, away from one that is overloaded,
 //! and all of them when it leaves, or when its log lies on a slow server of the bucket.
 
 use std::{
@@ -14,6 +14,7 @@ use std::{
 use bucket::{Bucket, LONGEST_WAIT, Likeness};
 use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use host::{Host, Instant, TICK, TenantThreads};
+use pages::PageStore;
 use protocol::{Arrival, GroupId, IncarnationId, Log, Members, Roster, ShardId, keys};
 
 use super::{
@@ -24,12 +25,13 @@ use super::{
     strain::{self, Capacity, STRAINED, Work},
 };
 use crate::{
-    cluster::court::Court,
+    cluster::{court::Court, mapper::Mapper, planner},
     health::Health,
     rpc::{
         message::{Reply, Request},
         peers::Peers,
         refusal::{Cause, Refusal},
+        workload::Workload,
     },
     shared::Context,
     times::{LATELY, LONGEST_OUTAGE, SETTLES_IN},
@@ -37,6 +39,8 @@ use crate::{
 
 /// Counted in shards. Each move pauses a group for a quarter of a second.
 const MOVES_PER_ROUND: usize = 32;
+/// So many move at once when the map has added owners, and we are still too busy.
+const MOVES_IN_A_HURRY: usize = 4 * MOVES_PER_ROUND;
 /// A node must have been strained for this many seconds in a row.
 const STRAINED_FOR: u32 = 3;
 /// A node that is leaving begins no handover after this. The quietest shards are left to be claimed.
@@ -68,6 +72,8 @@ pub struct Placement {
     health: Arc<Health>,
     peers: Arc<Peers>,
     court: Arc<Court>,
+    mapper: Arc<Mapper>,
+    pages: Arc<PageStore>,
     handovers: Handovers,
     shards: Arc<Shards>,
     threads: Arc<TenantThreads>,
@@ -81,6 +87,7 @@ impl Placement {
         health: &Arc<Health>,
         peers: &Arc<Peers>,
         court: &Arc<Court>,
+        mapper: &Arc<Mapper>,
         handovers: Handovers,
         shards: &Arc<Shards>,
     ) -> Arc<Self> {
@@ -93,6 +100,8 @@ impl Placement {
             health: health.clone(),
             peers: peers.clone(),
             court: court.clone(),
+            mapper: mapper.clone(),
+            pages: cx.shared.pages.clone(),
             handovers,
             shards: shards.clone(),
             threads: cx.shared.front.threads.clone(),
@@ -111,23 +120,38 @@ impl Placement {
         self.strain.load(Relaxed)
     }
 
+    /// Measures a second of our work, and reports it. Returns the groups in use, and the strain of them all.
+    async fn measure(&self) -> (Vec<Active>, Capacity, f32) {
+        let (began, busy_before) = (self.host.now(), self.host.busy_time());
+        self.host.sleep(Duration::from_secs(1)).await;
+        let now = self.host.now();
+        let (active, open_pages) = self.active_groups(now);
+        let capacity = Capacity {
+            busy: (self.host.busy_time() - busy_before).div_duration_f32((now - began).max(TICK)),
+            rate: active.iter().map(|it| it.work.rate).sum(),
+            long_threads: self.threads.count(),
+        };
+        let strain: f32 = active.iter().map(|it| capacity.strain(it.work)).sum();
+        let percent = |share: f32| (100.0 * share) as u16;
+        self.load.store(capacity.rate as u32, Relaxed);
+        // Whatever keeps us busy, we are no place for more.
+        self.strain.store(percent(strain.max(capacity.busy)), Relaxed);
+        self.mapper.report(Workload {
+            load: percent(strain),
+            busy: percent(capacity.busy),
+            fullness: percent(open_pages as f32 / self.pages.cached_pages_at_most().max(1) as f32),
+            groups: self.shards.groups.held().len() as u16,
+            late_millis: self.court.watchdog.lateness().as_millis() as u16,
+        });
+        (active, capacity, strain)
+    }
+
     /// Sends groups home, or if all are there and we are strained, sheds some.
     pub async fn balance(self: Arc<Self>) {
         let mut strained_for = 0;
         loop {
-            let (began, busy_before) = (self.host.now(), self.host.busy_time());
-            self.host.sleep(Duration::from_secs(1)).await;
+            let (active, capacity, strain) = self.measure().await;
             let (now, roster) = (self.host.now(), self.members.roster());
-            let active = self.active_groups(now);
-            let capacity = Capacity {
-                busy: (self.host.busy_time() - busy_before).div_duration_f32((now - began).max(TICK)),
-                rate: active.iter().map(|it| it.work.rate).sum(),
-                long_threads: self.threads.count(),
-            };
-            let strain: f32 = active.iter().map(|it| capacity.strain(it.work)).sum();
-            self.load.store(capacity.rate as u32, Relaxed);
-            // Whatever keeps us busy, we are no place for more.
-            self.strain.store((100.0 * strain.max(capacity.busy)) as u16, Relaxed);
             strained_for = if strain > STRAINED { strained_for + 1 } else { 0 };
             if strained_for > 0 {
                 self.peers.ask_for_loads();
@@ -137,31 +161,64 @@ impl Placement {
             }
 
             let is_swamped = self.court.relieves(self.me);
-            let homeward =
-                active.iter().filter(|it| it.group.lease.arrival != Arrival::ForLoad).filter_map(|it| {
-                    let home = roster.home_of(it.group.id, |_| true)?;
-                    (self.can_take(home) && !self.court.relieves(home)).then_some((it, home))
-                });
-            if !self.make(homeward.collect(), Reason::Membership).await
-                && strained_for >= STRAINED_FOR
-                && self.make(self.excess(&roster, &active, &capacity, is_swamped), Reason::Load).await
-                && !is_swamped
-            {
-                // The moves must show in everyone's load before we make more.
-                strained_for = 0;
+            let moves = async {
+                if !self.send_home(&roster, &active).await
+                    && strained_for >= STRAINED_FOR
+                    && self
+                        .make(
+                            &mut self.excess(&roster, &active, &capacity, is_swamped),
+                            MOVES_PER_ROUND,
+                            Reason::Load,
+                        )
+                        .await
+                    && !is_swamped
+                {
+                    // The moves must show in everyone's load before we make more.
+                    strained_for = 0;
+                }
+            };
+            let keep_measuring = async {
+                loop {
+                    self.measure().await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = moves => {}
+                _ = keep_measuring => {}
             }
         }
     }
 
-    /// Makes a round's worth of the moves, and returns whether there were any.
-    async fn make(&self, moves: Vec<(&Active, IncarnationId)>, reason: Reason) -> bool {
-        let (mut shards, mut round) = (0, Vec::new());
-        for (active, to) in moves {
-            if shards < MOVES_PER_ROUND {
-                round.push(self.handovers.hand_over(&active.group, to, reason));
-            }
-            shards += active.shards;
+    /// Returns whether any group had to go.
+    async fn send_home(&self, roster: &Roster, active: &[Active]) -> bool {
+        let may_stay = |it: &Active| it.group.lease.arrival == Arrival::ForLoad && !roster.is_spare(self.me);
+        let homeward = active.iter().filter(|it| !may_stay(it)).filter_map(|it| {
+            let home = roster.home_of(it.group.id, |_| true)?;
+            (self.can_take(home) && !self.court.relieves(home)).then_some((it, home))
+        });
+        let mut moves = Vec::from_iter(homeward);
+        let is_in_a_hurry = || {
+            let is_as_it_was = self.members.roster().changed_at == roster.changed_at;
+            roster.map.is_some() && is_as_it_was && usize::from(self.strain()) > planner::BUSY
+        };
+        if moves.is_empty() || !is_in_a_hurry() {
+            return self.make(&mut moves, MOVES_PER_ROUND, Reason::Membership).await;
         }
+        moves.sort_by_key(|(it, _)| Reverse(it.work.rate as u32));
+        while self.make(&mut moves, MOVES_IN_A_HURRY, Reason::Membership).await && is_in_a_hurry() {}
+        true
+    }
+
+    /// Makes the first of the moves, for about so many shards, and returns whether there were any.
+    async fn make(&self, moves: &mut Vec<(&Active, IncarnationId)>, most: usize, reason: Reason) -> bool {
+        let mut shards = 0;
+        let fits = |(active, _): &&(&Active, _)| {
+            shards += active.shards;
+            shards - active.shards < most
+        };
+        let round = moves.drain(..moves.iter().take_while(fits).count());
+        let round = Vec::from_iter(round.map(|(it, to)| self.handovers.hand_over(&it.group, to, reason)));
         !join_all(round).await.is_empty()
     }
 
@@ -226,12 +283,16 @@ impl Placement {
         .await
     }
 
-    fn active_groups(&self, now: Instant) -> Vec<Active> {
-        let mut active = BTreeMap::new();
+    /// Also counts the pages of all open shards.
+    fn active_groups(&self, now: Instant) -> (Vec<Active>, u64) {
+        let (mut active, mut pages) = (BTreeMap::new(), 0);
         for shard in self.shards.all() {
             let has_locks = shard.row_locks.get().is_some_and(|locks| locks.has_others_than(None));
             let is_long = self.threads.has_work_of(&shard.id.0);
-            let traffic = &shard.state.lock().traffic;
+            let state = shard.state.lock();
+            let traffic = &state.traffic;
+            let image = state.history.tip_state();
+            pages += u64::from(image.page_count().saturating_sub(image.spare_pages()));
             // An idle group is not worth a handover. Whoever next needs it claims it.
             if traffic.idle_for(now) < LATELY || has_locks {
                 let group = shard.group.clone();
@@ -242,7 +303,7 @@ impl Placement {
                 active.shards += 1;
             }
         }
-        active.into_values().collect()
+        (active.into_values().collect(), pages)
     }
 
     /// Tells each group's new home that we hold it. Requests go there first from now on, and it would
@@ -276,7 +337,7 @@ impl Placement {
         is_swamped: bool,
     ) -> Vec<(&'a Active, IncarnationId)> {
         let has_room = |node| !roster.is_cordoned(node) && self.can_take(node) && !self.court.relieves(node);
-        let others = roster.live.keys().filter(|&&node| has_room(node));
+        let others = roster.live.keys().filter(|&&node| !roster.is_spare(node) && has_room(node));
         let others = others.map(|&node| (f32::from(self.peers.last_load(node).strain) / 100.0, node));
         let may_move = |Active { group, .. }: &&Active| {
             self.host.now() - group.arrived_at > LONGEST_OUTAGE
@@ -337,7 +398,7 @@ impl Placement {
     /// Busiest first. Those who listen to a group that has just come may not have found us yet.
     fn groups_in_use(&self) -> Vec<Active> {
         let now = self.host.now();
-        let mut groups = self.active_groups(now);
+        let (mut groups, _) = self.active_groups(now);
         groups.sort_by_key(|it| Reverse(it.work.rate as u32));
         let active = BTreeSet::from_iter(groups.iter().map(|it| it.group.id));
         let listened_to = self.handovers.notifier.listened_to(now);
@@ -387,7 +448,7 @@ impl Placement {
             shards_moving -= shards;
             // Handovers that wait for the same processors, or the same bucket, only lengthen each other's pauses.
             at_once = if took < PROMPT_MOVE { at_once + shards } else { at_once.saturating_sub(shards) };
-            at_once = at_once.clamp(FEWEST_AT_ONCE, 4 * MOVES_PER_ROUND);
+            at_once = at_once.clamp(FEWEST_AT_ONCE, MOVES_IN_A_HURRY);
         }
     }
 }

@@ -20,6 +20,7 @@ use tokio::sync::{Notify, OnceCell};
 use super::{
     dates,
     heartbeat::Beat,
+    map::Maps,
     marks::{self, Marks, STANDBY},
     roster::{Location, Member, Roster},
     time_marks::TimeMarks,
@@ -148,6 +149,7 @@ pub struct Members {
     changed: Notify,
     enlisted: OnceCell<()>,
     pub time_marks: TimeMarks,
+    pub maps: Maps,
 }
 
 impl Members {
@@ -176,10 +178,13 @@ impl Members {
             changed: Notify::new(),
             enlisted: OnceCell::new_with((!is_on_standby).then_some(())),
             time_marks: TimeMarks::new(bucket),
+            maps: Maps::new(bucket),
         });
         members.advance(|_| is_on_standby);
         tokio::join!(biased; members.store_beat(), members.time_marks.read_signpost());
         members.refresh().await;
+        host.timeout(WATCH_EVERY, members.read_map()).await;
+        host.duty(members.clone().follow_maps());
         host.duty(members.clone().renew());
         host.duty(members.clone().watch());
         host.duty(dates::keep_time(host.clone(), members.bucket.clone(), log.clone()));
@@ -456,6 +461,19 @@ impl Members {
         }
     }
 
+    /// Apart from the listings, so that a map that cannot be read hides no heartbeat.
+    async fn follow_maps(self: Arc<Self>) {
+        loop {
+            self.maps.await_news().await;
+            self.read_map().await;
+        }
+    }
+
+    async fn read_map(&self) {
+        self.maps.read_newest().await;
+        self.publish(&self.state.lock());
+    }
+
     /// Brings the roster up to date with a listing that began after this call.
     pub async fn refresh(&self) {
         let asked_after = self.state.lock().listings_begun;
@@ -474,6 +492,7 @@ impl Members {
         let bar = listed.iter().filter_map(|it| keys::parse_bar(&it.key)).max().unwrap_or(0);
         format::stop_if_newer("the cluster", bar);
         self.state.lock().bar = bar;
+        self.maps.note_listing(&listed);
         let seen = marks::read(listed);
         // A mark that is no longer rewritten would keep a date that was wrong.
         if let Some(date) = seen.get(&self.log.writer()).and_then(|marks| marks.date) {
@@ -568,12 +587,14 @@ impl Members {
         let mut roster = self.roster.write();
         let standing = |(node, member): (&IncarnationId, &Member)| (*node, member.cordoned);
         let same = live.iter().map(standing).eq(roster.live.iter().map(standing));
-        let changed_at = if same { roster.changed_at } else { self.host.now() };
         let by_id = BTreeMap::from_iter(live.iter().map(|(&node, member)| (member.node.0, node)));
         let successors =
             gone.iter().filter_map(|&(&dead, it)| Some((dead, *by_id.get(&it.member.node.0)?))).collect();
         let gone = gone.into_iter().map(|(&node, _)| node).collect();
-        *roster = Arc::new(Roster { live, gone, successors, changed_at });
+        let mut next = Roster { live, gone, successors, ..Roster::default() }.following(self.maps.in_force());
+        next.changed_at =
+            if same && next.mapped == roster.mapped { roster.changed_at } else { self.host.now() };
+        *roster = Arc::new(next);
         self.changed.notify_one();
     }
 }

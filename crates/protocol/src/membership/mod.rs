@@ -8,8 +8,9 @@
 //! A node that is shutting down, is cut off from its peers, or has been replaced for being slow, *cordons*
 //! itself. It keeps the shards that it holds, claims no others, and is given none.
 //!
-//! The [`Roster`] is one node's view of all this. It assigns each shard, and each dead node's log, to a
-//! live node by rendezvous hashing, so nodes with the same view agree without exchanging messages.
+//! The [`Roster`] is one node's view of all this. It assigns each shard to one of the owners that the
+//! [map](OwnerMap) names, and each dead node's log to any live node. Both go by rendezvous hashing, so nodes with the same
+//! view agree without exchanging messages.
 //!
 //! > **Membership decides only when to take over, and who should. Safety comes from the seal.**
 //!
@@ -18,6 +19,7 @@
 
 mod dates;
 mod heartbeat;
+mod map;
 mod marks;
 mod members;
 mod roster;
@@ -25,5 +27,6 @@ mod time_marks;
 pub mod upgrade;
 
 pub use heartbeat::Beat;
+pub use map::{MapReason, OwnerMap, StoredMaps};
 pub use members::{LEASE_TERM, Members};
 pub use roster::{Location, Member, Roster};

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use host::Instant;
 use serde::{Deserialize, Serialize};
 
+use super::map::OwnerMap;
 use crate::names::{GroupId, IncarnationId, NodeId, ShardId};
 
 /// Fewer dead nodes than this are no mass restart, however small the cluster is.
@@ -42,21 +43,43 @@ pub struct Roster {
     pub successors: BTreeMap<IncarnationId, IncarnationId>,
     /// When the set of nodes that may be given shards last changed.
     pub changed_at: Instant,
+    pub map: Option<Arc<OwnerMap>>,
+    /// The uncordoned nodes that the map names. If there are none, every node is an owner.
+    pub mapped: Vec<(IncarnationId, NodeId)>,
 }
 
 impl Roster {
+    /// Gives it the owners of a map, if enough of them are there.
+    pub fn following(mut self, map: Option<Arc<OwnerMap>>) -> Self {
+        let named = |map: &OwnerMap| self.serving().filter(|(_, id)| map.owners.contains(id)).collect();
+        let holding = map.as_deref().filter(|map| map.holds_among(self.serving().map(|(_, id)| id)));
+        (self.mapped, self.map) = (holding.map(named).unwrap_or_default(), map);
+        self
+    }
+
+    fn serving(&self) -> impl Iterator<Item = (IncarnationId, NodeId)> {
+        self.live.iter().filter(|(_, member)| !member.cordoned).map(|(&node, member)| (node, member.node))
+    }
+
+    /// Whether a node is home to no group while an owner will do.
+    pub fn is_spare(&self, node: IncarnationId) -> bool {
+        !self.mapped.is_empty() && self.mapped.iter().all(|&(owner, _)| owner != node)
+    }
+
     /// The node that should claim a shard, among those that `eligible` allows.
     pub fn home(&self, shard: &ShardId, eligible: impl Fn(IncarnationId) -> bool) -> Option<IncarnationId> {
         self.home_of(shard.group(), eligible)
     }
 
     pub fn home_of(&self, group: GroupId, eligible: impl Fn(IncarnationId) -> bool) -> Option<IncarnationId> {
-        self.rendezvous(group.digest(), eligible)
+        let owner = rendezvous(self.mapped.iter().copied(), group.digest(), &eligible);
+        owner.or_else(|| rendezvous(self.serving(), group.digest(), eligible))
     }
 
-    /// The node to ask to be sequencer. It is where a shard without a name would be.
+    /// The node to ask to be sequencer, which also writes the map. It is where a shard without a name would be without
+    /// a map, so nodes agree on it whichever they follow.
     pub fn first_in_line(&self, eligible: impl Fn(IncarnationId) -> bool) -> Option<IncarnationId> {
-        self.home(&ShardId("".into()), eligible)
+        rendezvous(self.serving(), ShardId("".into()).group().digest(), eligible)
     }
 
     pub fn is_cordoned(&self, node: IncarnationId) -> bool {
@@ -78,20 +101,24 @@ impl Roster {
         let successor = self.successors.get(&dead).copied();
         successor
             .filter(|&node| self.is_restarting() && !self.is_cordoned(node) && eligible(node))
-            .or_else(|| self.rendezvous(dead.0, |node| node != dead && eligible(node)))
+            .or_else(|| rendezvous(self.serving(), dead.0, |node| node != dead && eligible(node)))
     }
+}
 
-    /// Rendezvous hashing: picks the candidate with the highest weight for `subject`. When a node joins or
-    /// leaves, only that node's share of the subjects moves. Nodes that have the same id, as those started
-    /// from copies of one disk do, divide that id's share by their incarnations.
-    fn rendezvous(&self, subject: u64, eligible: impl Fn(IncarnationId) -> bool) -> Option<IncarnationId> {
-        let weight = |id: u64| {
-            let product = u128::from(id ^ subject) * 0x9e37_79b9_7f4a_7c15;
-            ((product >> 64) as u64 ^ product as u64).wrapping_mul(0xbf58_476d_1ce4_e5b9)
-        };
-        let candidates = self.live.iter().filter(|(node, member)| !member.cordoned && eligible(**node));
-        candidates.max_by_key(|(it, member)| (weight(member.node.0), weight(it.0))).map(|(&it, _)| it)
-    }
+/// Rendezvous hashing: picks the candidate with the highest weight for `subject`. When a node joins or
+/// leaves, only that node's share of the subjects moves. Nodes that have the same id, as those started
+/// from copies of one disk do, divide that id's share by their incarnations.
+fn rendezvous(
+    candidates: impl Iterator<Item = (IncarnationId, NodeId)>,
+    subject: u64,
+    eligible: impl Fn(IncarnationId) -> bool,
+) -> Option<IncarnationId> {
+    let weight = |id: u64| {
+        let product = u128::from(id ^ subject) * 0x9e37_79b9_7f4a_7c15;
+        ((product >> 64) as u64 ^ product as u64).wrapping_mul(0xbf58_476d_1ce4_e5b9)
+    };
+    let candidates = candidates.filter(|&(node, _)| eligible(node));
+    candidates.max_by_key(|(node, id)| (weight(id.0), weight(node.0))).map(|(node, _)| node)
 }
 
 #[cfg(test)]

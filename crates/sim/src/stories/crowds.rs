@@ -52,7 +52,7 @@ pub fn prepare_nearby(setup: &mut Setup) {
 
 pub fn prepare_twenty(setup: &mut Setup) {
     prepare(setup);
-    (setup.running, setup.shape.nodes) = (20, 20);
+    (setup.running, setup.shape.nodes, setup.node.first_owners) = (20, 20, 20);
 }
 
 /// The busiest merchant's owner is killed, which aborts most of the payments in flight.

@@ -41,6 +41,7 @@ mod markers;
 mod moments;
 mod notifications;
 mod observers;
+mod owners;
 mod packs;
 mod panics;
 mod payments;
@@ -170,6 +171,12 @@ pub const STORIES: &[Story] = &stories![
     bystanders::time_goes_on_while_the_heartbeats_are_throttled in watched_trio,
     bystanders::time_goes_on_while_every_listing_fails in watched_trio,
     bystanders::a_wrong_date_comes_while_every_listing_fails in watched_trio,
+    owners::storm_of_maps in owners::keep_changing,
+    owners::spares_take_over_when_every_owner_fails in owners::two_of_six,
+    owners::nodes_agree_again_after_a_mishap_of_the_map in owners::two_of_six,
+    owners::a_map_that_cannot_be_read_stops_no_node in owners::two_of_six,
+    owners::owners_follow_the_load in owners::one_of_six,
+    owners::owners_are_added_for_data_that_outgrows_their_caches in owners::one_of_six,
     dates::commits_are_dated_rightly_after_an_outage in dates::prepare,
     dates::commits_are_dated_rightly_after_a_pause in dates::prepare,
     dates::a_node_whose_clocks_have_leapt_dates_nothing in dates::prepare,

@@ -1,0 +1,173 @@
+//! The map says which nodes should own databases. The others serve clients, and are *spares*.
+//!
+//! It is advice, like all of the roster: leases decide who owns. Maps are numbered and create-only, so of two writers one wins.
+//! They lie beside the heartbeats, where the listing that every node makes anyway shows the newest.
+//!
+//! Nodes that follow different maps hand groups back and forth. So each follows whatever the bucket holds now, and not the newest
+//! that it has ever seen. If that is nothing, or is damaged, every node owns until there is another. `models/map.py` checks that.
+
+use std::{collections::BTreeSet, fmt, sync::Arc};
+
+use bucket::{
+    Bucket, Class, Listed,
+    envelope::{self, Corrupt},
+};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use crate::{keys, names::NodeId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnerMap {
+    pub number: u64,
+    pub owners: BTreeSet<NodeId>,
+    pub reason: MapReason,
+}
+
+/// Why a map was written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MapReason {
+    First,
+    /// With the owners' mean, in percent.
+    Busy(u16),
+    Full(u16),
+    Quiet(u16),
+    Absent,
+    SharedMachines,
+    Restored,
+}
+
+impl fmt::Display for MapReason {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::First => write!(f, "there were more nodes than a cluster begins with as owners"),
+            Self::Busy(percent) => write!(f, "the owners were {percent}% busy"),
+            Self::Full(percent) => write!(f, "the open databases came to {percent}% of the owners' caches"),
+            Self::Quiet(percent) => write!(f, "the owners had long been quiet, and were {percent}% busy"),
+            Self::Absent => write!(f, "an owner had gone"),
+            Self::SharedMachines => write!(f, "owners shared a machine while another had fewer"),
+            Self::Restored => write!(f, "the last map was lost or damaged"),
+        }
+    }
+}
+
+impl OwnerMap {
+    pub fn decode(key: &str, bytes: &[u8]) -> Result<Self, Corrupt> {
+        let map: Self = envelope::unwrap(key, bytes)?;
+        if keys::map(map.number) == key {
+            Ok(map)
+        } else {
+            Err(Corrupt::new(key, "it belongs at another key"))
+        }
+    }
+
+    /// Whether enough of its owners are among these nodes. A few would be swamped by the databases of the rest, so then
+    /// every node owns, without waiting for another map.
+    pub fn holds_among(&self, nodes: impl Iterator<Item = NodeId>) -> bool {
+        let present = BTreeSet::from_iter(nodes.filter(|node| self.owners.contains(node))).len();
+        present > 0 && 2 * present >= self.owners.len()
+    }
+}
+
+/// What the bucket holds, for one who may write the next map.
+pub struct StoredMaps {
+    /// The newest that we have read, even if it has since been lost.
+    pub last: Option<Arc<OwnerMap>>,
+    /// Whether the newest is lost or damaged.
+    pub needs_restoring: bool,
+    pub next_number: u64,
+    /// The keys of those that a sound one has replaced.
+    pub outdated: Vec<String>,
+}
+
+#[derive(Default)]
+struct State {
+    /// In the last listing, oldest first.
+    listed: Vec<Listed>,
+    /// The object that we last read, and what it held unless it was damaged.
+    read: Option<(Listed, Option<Arc<OwnerMap>>)>,
+    last: Option<Arc<OwnerMap>>,
+}
+
+impl State {
+    fn has_read_newest(&self) -> bool {
+        self.listed.last() == self.read.as_ref().map(|(object, _)| object)
+    }
+
+    fn in_force(&self) -> Option<Arc<OwnerMap>> {
+        self.read.as_ref()?.1.clone()
+    }
+
+    /// A damaged one is read again, since that may have happened only on its way to us.
+    fn to_read(&self) -> Option<Listed> {
+        if self.has_read_newest() && self.in_force().is_some() { None } else { self.listed.last().cloned() }
+    }
+}
+
+pub struct Maps {
+    bucket: Bucket,
+    state: Mutex<State>,
+    should_read: Notify,
+}
+
+impl Maps {
+    pub(super) fn new(bucket: &Bucket) -> Self {
+        Self {
+            bucket: bucket.for_class(Class::Takeover),
+            state: Mutex::default(),
+            should_read: Notify::new(),
+        }
+    }
+
+    pub(super) fn in_force(&self) -> Option<Arc<OwnerMap>> {
+        self.state.lock().in_force()
+    }
+
+    /// Takes the maps from a listing of `nodes/`.
+    pub(super) fn note_listing(&self, listed: &[Listed]) {
+        let mut state = self.state.lock();
+        state.listed = listed.iter().filter(|it| keys::map_number(&it.key).is_some()).cloned().collect();
+        state.listed.sort_by_key(|it| keys::map_number(&it.key));
+        if state.listed.is_empty() {
+            state.read = None;
+        } else if state.to_read().is_some() {
+            self.should_read.notify_one();
+        }
+    }
+
+    /// Waits until a listing shows a map that we do not follow.
+    pub(super) async fn await_news(&self) {
+        self.should_read.notified().await;
+    }
+
+    pub(super) async fn read_newest(&self) {
+        let Some(newest) = self.state.lock().to_read() else { return };
+        // If it has gone, the next listing shows what has replaced it.
+        let Some(body) = self.bucket.get(&newest.key).await else { return };
+        let map = OwnerMap::decode(&newest.key, &body).ok().map(Arc::new);
+        let mut state = self.state.lock();
+        state.last = map.clone().or(state.last.take());
+        state.read = Some((newest, map));
+    }
+
+    /// `None` until we have read the newest.
+    pub fn stored(&self) -> Option<StoredMaps> {
+        let state = self.state.lock();
+        let is_sound = state.in_force().is_some();
+        let newest = state.listed.last().and_then(|it| keys::map_number(&it.key));
+        let newest = newest.max(state.last.as_ref().map(|it| it.number));
+        let replaced = if is_sound { state.listed.len().saturating_sub(1) } else { 0 };
+        state.has_read_newest().then(|| StoredMaps {
+            last: state.last.clone(),
+            needs_restoring: newest.is_some() && !is_sound,
+            next_number: newest.unwrap_or(0).saturating_add(1),
+            outdated: state.listed[..replaced].iter().map(|it| it.key.clone()).collect(),
+        })
+    }
+
+    /// Whether it won or a rival did, the next listing shows the winner.
+    pub async fn store(&self, map: &OwnerMap) {
+        self.bucket.create(&keys::map(map.number), envelope::wrap(map)).await;
+    }
+}
