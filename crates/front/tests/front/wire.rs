@@ -32,14 +32,26 @@ impl Wire {
         self.write(&encode(requests)).await;
     }
 
+    async fn read(&mut self) -> std::io::Result<(u8, Vec<u8>)> {
+        let (tag, length) = (self.stream.read_u8().await?, self.stream.read_u32().await?);
+        let mut body = vec![0; length as usize - 4];
+        self.stream.read_exact(&mut body).await.map(|_| (tag, body))
+    }
+
+    /// Every byte of the replies to so many requests.
+    pub async fn receive_exactly(&mut self, mut requests: usize) -> Vec<String> {
+        let mut replies = Vec::new();
+        while requests > 0 {
+            let (tag, body) = self.read().await.unwrap();
+            requests -= usize::from(tag == b'Z');
+            replies.push(format!("{}{}", char::from(tag), body.escape_ascii()));
+        }
+        replies
+    }
+
     /// The next reply, or `closed`.
     pub async fn receive(&mut self) -> String {
-        let read = async {
-            let (tag, length) = (self.stream.read_u8().await?, self.stream.read_u32().await?);
-            let mut body = vec![0; length as usize - 4];
-            self.stream.read_exact(&mut body).await.map(|_| (tag, body))
-        };
-        match tokio::time::timeout(Duration::from_secs(30), read).await {
+        match tokio::time::timeout(Duration::from_secs(30), self.read()).await {
             Ok(Ok((tag, body))) => {
                 if tag == b'K' {
                     self.cancel_key.clone_from(&body);

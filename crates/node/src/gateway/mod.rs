@@ -3,8 +3,9 @@
 
 pub mod census;
 pub mod client;
+mod draft;
 mod feed;
-mod flight;
+pub mod flight;
 mod format13;
 pub mod interactive;
 mod listener;

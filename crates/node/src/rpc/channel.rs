@@ -92,6 +92,7 @@ impl Haste {
             {
                 Self::Patient
             }
+            Request::Forwarded { .. } => Self::Patient,
             _ => Self::Urgent,
         }
     }
