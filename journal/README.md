@@ -161,6 +161,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | speed | [Less work for each value, counted in instructions](counting-the-engines-instructions.md) | current |
 | speed | [Where a transaction's CPU goes, and what did not save any](cpu-per-transaction.md) | current |
 | speed | [The first whole version](first-version.md) | current |
+| speed | [Sending less for each statement, and writing replies at the owner, gained nothing](forwarding-a-whole-transaction.md) | current |
 | speed | [Whole transactions wait up to 3 ms to share a write to a peer](gathering-peer-writes.md) | current |
 | speed | [Hiding cache misses saved no processor time](hiding-cache-misses.md) | current |
 | speed | [A log does not keep the holder of a row lock waiting for company](hurrying-the-log-for-lock-holders.md) | current |

@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::BytesMut;
-use front::{Backend, Cancel, Config, Ending, Forwarded, Front, Outcome, Routed, Transaction};
+use front::{Backend, Cancel, Config, Ending, Front, Outcome, Routed, Transaction};
 use host::Host;
 use postgres_protocol::{IsNull, message::frontend};
 use sql::{Answer, Command, Description, scan::Scanner};
@@ -83,8 +83,8 @@ impl Backend for Agreeable {
     /// Whether it has waited, as a real one does.
     type Flight = bool;
 
-    async fn launch(&mut self, statements: Forwarded, _: Option<std::time::Duration>) -> Option<bool> {
-        assert_eq!(statements.templates().count(), 4);
+    async fn launch(&mut self, statements: Vec<Routed>, _: Option<std::time::Duration>) -> Option<bool> {
+        assert_eq!(statements.len(), 4);
         Some(false)
     }
     fn poll_flight(

@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 use sql::{Answer, Description, Effects, Limits, Statement};
 use values::{Halt, SqlError, SqlState};
 
-use crate::{Cancel, Feed, Forwarded, Inquiry, Listener, Report};
+use crate::{Cancel, Feed, Inquiry, Listener, Report};
 
 /// A statement and the one database that it touches.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Routed {
     pub database: Arc<str>,
     pub statement: Statement,
@@ -146,7 +146,7 @@ pub trait Backend: Clone + Send + 'static {
     /// been done and nothing waited for, and the transaction is for [`Backend::whole`].
     fn launch(
         &mut self,
-        statements: Forwarded,
+        statements: Vec<Routed>,
         time: Option<Duration>,
     ) -> impl Future<Output = Option<Self::Flight>> + Send;
 

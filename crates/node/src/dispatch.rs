@@ -2,13 +2,12 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use front::{Cancel, Terms};
+use front::Cancel;
 use futures::future::BoxFuture;
 use host::{Instant, Pushed, Stage, Work};
 use protocol::{ShardId, Timestamp};
 
 use crate::{
-    gateway::flight,
     incarnation::Incarnation,
     rpc::{
         call::{Caller, Handler},
@@ -22,8 +21,8 @@ use crate::{
 };
 
 impl Handler for Incarnation {
-    fn serve(self: Arc<Self>, request: Request, mut caller: Caller) {
-        let (this, request) = (self.clone(), flight::expand(request, &mut caller.layout));
+    fn serve(self: Arc<Self>, request: Request, caller: Caller) {
+        let this = self.clone();
         match &request {
             Request::Owner { shard, task: Task::Run(part, ..), .. } if part.may_write() => {
                 let shard = shard.clone();
@@ -67,9 +66,6 @@ impl Handler for Incarnation {
                     plain(self.participant.prepare(hold, (txn, voters), stamp, goal, reached, deadline).await)
                 })
             }
-            Request::Forwarded { .. } => Box::pin(std::future::ready(plain(Err(Refusal::unexpected(
-                "a transaction of no statements",
-            ))))),
             Request::Term { least } => Box::pin(async move { plain(self.sequencing.offer_term(least)) }),
             Request::Inquire(inquiry) => {
                 Box::pin(async move { plain(Ok(Reply::Report(self.sequencing.report(inquiry)))) })
@@ -199,10 +195,6 @@ impl Handler for Incarnation {
 impl Incarnation {
     pub async fn admit(&self, stage: Stage, task: &Task) -> Result<(), Cause> {
         let Some(terms) = task.begins() else { return Ok(()) };
-        self.admit_on(terms, stage).await
-    }
-
-    pub async fn admit_on(&self, terms: &Terms, stage: Stage) -> Result<(), Cause> {
         tokio::select! {
             biased;
             is_in = self.admission.admit(&self.host, stage, terms.tenant.as_ref()) => is_in.then_some(()).ok_or(Cause::Overloaded),

@@ -11,7 +11,7 @@
 
 use std::sync::Arc;
 
-use front::{Layout, Reads, Written};
+use front::Reads;
 use pages::Image;
 use protocol::{Decision, Log, Outcome, Settlement, Ticket, Tip};
 use serde::{Deserialize, Serialize};
@@ -96,16 +96,6 @@ impl Proven<Results> {
 impl<T> Proven<Result<T, values::SqlError>> {
     pub fn error(&self) -> Option<&values::SqlError> {
         self.0.as_ref().err()
-    }
-}
-
-impl Proven<Written> {
-    pub fn of_results(results: &Proven<Results>, layout: &Layout) -> Option<Self> {
-        results.0.write(layout).map(Self)
-    }
-
-    pub fn unpack(self) -> postcard::Result<Proven<Results>> {
-        Ok(Proven(Results { answers: self.0.answers()?, ..Results::default() }))
     }
 }
 

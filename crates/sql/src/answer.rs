@@ -38,19 +38,10 @@ pub struct Answer {
     pub guarded: Option<Box<crate::locks::Guarded>>,
     /// For an EXPLAIN: the pages that its database had to fetch meanwhile, and the time spent waiting for them.
     pub fetched: Option<Box<(u64, std::time::Duration)>>,
-    /// In the place of its columns and rows, if its owner has put it in the form that its client gets.
-    pub messages: Option<Box<Messages>>,
     /// The counters of sequences that it read as its version has them.
     pub(crate) read: Option<Box<crate::sequence::readings::Positions>>,
     /// Each row is its length as a big-endian u32, then its fields.
     pub(crate) rows: Bytes,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Messages {
-    pub bytes: Bytes,
-    /// The [moved](crate::oids) oids of the tables that its columns are from, and then zeros.
-    pub tables: [u32; 2],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -148,7 +139,6 @@ impl Answer {
             locks: Box::default(),
             guarded: None,
             fetched: None,
-            messages: None,
             read: None,
             rows: Bytes::new(),
         }

@@ -251,7 +251,6 @@ impl<'de> Deserialize<'de> for Answer {
             listed_rows: it.listed_rows.into(),
             locks: it.locks.into(),
             guarded: None,
-            messages: None,
             fetched: it.fetched.into_owned(),
             read: it.read.into_owned(),
             rows,

@@ -74,7 +74,7 @@ use ::syntax::{self, column_names, grammar};
 
 pub use ::syntax::{Command, Object};
 pub use account::{FREE_BYTES, NEGLIGIBLE_BYTES, Pool, Reclaim, Reservation};
-pub use answer::{Answer, Column, Description, Messages, Row};
+pub use answer::{Answer, Column, Description, Row};
 pub use database::{
     ALWAYS_THERE, Copying, DatabaseId, condemned, created_meanwhile, drops_database, is_condemned,
 };

@@ -520,6 +520,11 @@ impl Statement {
             && phrases.iter().any(starts)
     }
 
+    /// Whether any of the client's parameters comes without a type.
+    pub fn leaves_types_to_infer(&self) -> bool {
+        self.arguments.iter().any(|argument| argument.oid == 0 && argument.source != Source::Literal)
+    }
+
     /// Its arguments, with the types that the client was told of for those that have none.
     pub fn typed_arguments(&self) -> impl Iterator<Item = Argument<'_>> {
         let expected = self.expected_parameters.iter().flatten().copied().chain(std::iter::repeat(0));
@@ -664,11 +669,6 @@ impl Arguments {
 
     pub fn size_in_bytes(&self) -> usize {
         self.0.len()
-    }
-
-    /// Whether any of the client's parameters comes without a type.
-    pub fn leave_types_to_infer(&self) -> bool {
-        self.iter().any(|argument| argument.oid == 0 && argument.source != Source::Literal)
     }
 
     pub(crate) fn last_text(&self) -> Option<&str> {

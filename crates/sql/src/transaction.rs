@@ -585,7 +585,7 @@ pub fn complete(answer: &mut Answer, plan: &Plan, statement: &Statement) -> Resu
     if statement.sender.view().is_some_and(|view| view.stays_open) {
         answer.add_effects(Effects { tables: plan.tables_kept_open(), ..Effects::default() }.boxed());
     }
-    if plan.copied.is_none() && statement.arguments.leave_types_to_infer() {
+    if plan.copied.is_none() && statement.leaves_types_to_infer() {
         answer.parameters = parameter_types(plan, statement).collect();
     }
     Ok(())

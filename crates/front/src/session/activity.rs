@@ -80,8 +80,9 @@ impl<B: Backend> Session<'_, B> {
         }
     }
 
-    pub(super) fn track<'s>(&mut self, templates: impl Iterator<Item = (&'s crate::Routed, &'s Arc<str>)>) {
-        let statements = templates.map(|(it, template)| (it.database.clone(), template.clone())).collect();
+    pub(super) fn track(&mut self, statements: &[crate::Routed]) {
+        let statements =
+            statements.iter().map(|it| (it.database.clone(), it.statement.template.clone())).collect();
         self.pending.tracked = Some(Box::new(Sent { at: self.front.host.now(), statements }));
     }
 

@@ -4,7 +4,7 @@
 //! comes, and fetching it back costs more than the transaction's SQL. So for a plain request it keeps only the client's
 //! bytes and a [`Script`] of the replies: no statements, no gaps with their marks, no checkpoint.
 //!
-//! That is enough if the transaction commits. Its owner has then [written](crate::forwarded) most of the answers' messages. If it fails, is refused, is canceled or takes long, the session reads the
+//! That is enough if the transaction commits. If it fails, is refused, is canceled or takes long, the session reads the
 //! same bytes again in its usual way, and takes the transaction that it has [`Launched`] as the first try. So errors,
 //! retries and time limits have one implementation. The second reading must arrive at that call whatever has happened
 //! since, because the transaction may have committed. Until then it heeds no cancel, and no change of rights.
@@ -95,7 +95,7 @@ impl<B: Backend> Session<'_, B> {
             };
             let is_tracked = self.settings.current.tracks_statements;
             if is_tracked {
-                self.track(statements.templates());
+                self.track(&statements);
             }
             let Some(mut flight) = self.backend.launch(statements, time.limit()).await else { break };
             let deadline = Some(began + time.0.min(PATIENCE));

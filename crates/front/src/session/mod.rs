@@ -72,7 +72,6 @@ use sql::{
 };
 use values::{Result, SqlError, SqlState, fail};
 
-pub use self::oids::tables_to_show;
 use self::{
     copying::CopyIn,
     express::Launched,

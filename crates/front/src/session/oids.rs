@@ -53,23 +53,6 @@ pub fn may_have(database: &str, oid: u32) -> bool {
     oid.checked_sub(oids::origin(database)).is_some_and(|distance| distance <= TOO_CLOSE)
 }
 
-/// The moved oids of the tables that these columns are from. `None` if a session would note more than two such oids of them.
-pub fn tables_to_show(database: &str, columns: &[Column]) -> Option<[u32; 2]> {
-    let mut tables = [0; 2];
-    for Column { oid, source, .. } in columns {
-        if *oid == Type::Oid.oid() || oids::of_type(*oid, database).is_some() || is_of_extension(*oid) {
-            return None;
-        } else if let Some(moved) = source.and_then(|(relation, _)| oids::of_type(relation, database)) {
-            *tables.iter_mut().find(|it| [0, moved].contains(it))? = moved;
-        }
-    }
-    Some(tables)
-}
-
-fn is_of_extension(oid: u32) -> bool {
-    Oid::of(oid.into()) == Some(Oid::Extension(oid))
-}
-
 impl Origins {
     pub fn note_catalog(&mut self, database: &Arc<str>) {
         note(&mut self.databases, database.clone(), MAX_DATABASES);
@@ -89,17 +72,13 @@ impl Origins {
         if moved.is_some() && self.types.iter().any(is_outdated) {
             Arc::make_mut(&mut self.types).retain(|it| !is_outdated(it));
         }
-        if moved.is_some() || is_of_extension(oid) {
+        if moved.is_some() || Oid::of(oid.into()) == Some(Oid::Extension(oid)) {
             note(&mut self.types, (moved.unwrap_or(oid), database.clone()), MAX_TYPES);
         }
         moved
     }
 
     pub fn show_answer(&mut self, database: &Arc<str>, answer: &mut Answer) {
-        if let Some(messages) = &answer.messages {
-            let tables = messages.tables.into_iter().filter(|&moved| moved != 0);
-            return tables.for_each(|moved| self.note_table(database, moved));
-        }
         self.show_columns(database, &mut answer.columns);
         let columns = answer.columns.as_deref().unwrap_or_default();
         let holds_oid = |column: &Column| column.oid == Type::Oid.oid();
@@ -140,19 +119,15 @@ impl Origins {
                 && let Some(moved) = oids::of_type(relation, database)
             {
                 Arc::make_mut(columns)[at].source = Some((moved, number));
-                self.note_table(database, moved);
+                if !self.described_tables.contains(&moved) {
+                    self.described_tables.rotate_right(1);
+                    self.described_tables[0] = moved;
+                }
+                if self.described[0].as_ref() != Some(database) {
+                    self.described.rotate_right(1);
+                    self.described[0] = Some(database.clone());
+                }
             }
-        }
-    }
-
-    fn note_table(&mut self, database: &Arc<str>, moved: u32) {
-        if !self.described_tables.contains(&moved) {
-            self.described_tables.rotate_right(1);
-            self.described_tables[0] = moved;
-        }
-        if self.described[0].as_ref() != Some(database) {
-            self.described.rotate_right(1);
-            self.described[0] = Some(database.clone());
         }
     }
 

@@ -20,7 +20,6 @@ use super::{
     transaction::Status,
     view::Reading,
 };
-pub use crate::wire::Describe;
 use crate::{Backend, Outcome, Routed, limits::Limit, roles};
 
 /// Each takes some 300 bytes here besides its text and arguments.
@@ -55,6 +54,14 @@ pub enum Reply {
     Role(Box<str>),
     /// The same, for a ROLLBACK TO that the session has run ahead through. Later cursors than this end with it.
     RolledBack(PortalId),
+}
+
+#[derive(Clone)]
+pub enum Describe {
+    No,
+    /// In a simple query, the columns are described if there are any.
+    IfAny,
+    Asked,
 }
 
 /// An Execute.
@@ -462,9 +469,7 @@ impl<B: Backend> Session<'_, B> {
             Reply::RolledBack(newest) => return self.portals.cursors.retain(|cursor| cursor.id <= newest),
             Reply::Silent | Reply::Role(_) => return,
         };
-        if let Some(messages) = &answer.messages {
-            return self.replies.put(&messages.bytes);
-        } else if answer.command == sql::Command::Explain
+        if answer.command == sql::Command::Explain
             && let Some(sent) = self.block.analyzing_since.take()
         {
             let (pages, waited) = answer.fetched.as_deref().copied().unwrap_or_default();
@@ -480,7 +485,10 @@ impl<B: Backend> Session<'_, B> {
                 self.block.guesses.push(Arc::downgrade(prepared));
             }
         }
-        self.replies.describe(describe, answer.columns.as_deref(), &formats, |relation| relation);
+        match (describe, answer.columns.as_deref()) {
+            (Describe::No, _) | (Describe::IfAny, None) => {}
+            (Describe::IfAny | Describe::Asked, columns) => self.replies.columns(columns, &formats),
+        }
         let fetch = fetch.filter(|_| answer.columns.is_some());
         if let Some(Fetch { portal, limit: Some(limit), .. }) = fetch {
             let part = answer.split_off_rows(limit);

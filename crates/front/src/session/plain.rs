@@ -3,10 +3,10 @@
 //! It is a query, or a pipeline of unnamed portals, perhaps between BEGIN and COMMIT. Reading it does nothing that
 //! may not be done twice, so anything else, a mistake included, is simply left to the session's usual way of reading.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use sql::{
-    Arguments, Effect, Formats, Statement,
+    Arguments, Effect, Formats,
     scan::{Control, Modes, Names, Placement, Query, Scanned},
 };
 
@@ -17,8 +17,7 @@ use super::{
     prepared::Prepared,
 };
 use crate::{
-    Backend, Forwarded, Routed,
-    forwarded::Particulars,
+    Backend, Routed,
     limits::Limit,
     wire::{Fields, Frame, Object, Replies},
 };
@@ -49,7 +48,7 @@ pub struct Gap {
 }
 
 pub struct Plain {
-    pub statements: Forwarded,
+    pub statements: Vec<Routed>,
     pub time: Allowance,
     /// Of the input.
     pub bytes: usize,
@@ -62,16 +61,6 @@ enum Block {
     Committed,
 }
 
-/// All of a query that its database, its rights and its limits depend on, and what came of that.
-struct Kind {
-    effect: Effect,
-    names: Names,
-    database: Arc<str>,
-    timeout: Option<Duration>,
-    /// What such a statement takes beyond its template and its arguments.
-    bytes: usize,
-}
-
 struct Reader<'r, 'a, B: Backend> {
     session: &'r Session<'a, B>,
     input: &'r [u8],
@@ -81,7 +70,6 @@ struct Reader<'r, 'a, B: Backend> {
     has_snapshot: bool,
     plain: Plain,
     statement_bytes: usize,
-    last: Option<Kind>,
     script: &'r mut Script,
 }
 
@@ -106,7 +94,7 @@ impl<B: Backend> Session<'_, B> {
         script.gaps.clear();
         script.parsed.clear();
         (script.has_closed, script.ends_unnamed) = (false, false);
-        let mut plain = Plain { statements: Forwarded::default(), time: Allowance::default(), bytes: 0 };
+        let mut plain = Plain { statements: Vec::with_capacity(4), time: Allowance::default(), bytes: 0 };
         let (input, now) = (&input[..input.len().min(MOST_BYTES)], self.now());
         // Drivers make room in their caches first. That cannot fail, and a second reading finds nothing left to do.
         while let Some(close) = Frame::first(&input[plain.bytes..]).filter(|frame| frame.tag == b'C')
@@ -124,10 +112,9 @@ impl<B: Backend> Session<'_, B> {
             has_snapshot: false,
             plain,
             statement_bytes: 0,
-            last: None,
             script,
         };
-        reader.transaction().map(|()| reader.plain).filter(|plain| plain.statements.count() > 0)
+        reader.transaction().map(|()| reader.plain).filter(|plain| !plain.statements.is_empty())
     }
 }
 
@@ -153,8 +140,8 @@ impl<'r, B: Backend> Reader<'r, '_, B> {
                 _ => {}
             }
         }
-        if (self.plain.statements.count(), self.block) == (1, Block::None) {
-            self.plain.statements.firsts_mut().for_each(Statement::let_pause);
+        if let ([only], Block::None) = (&mut self.plain.statements[..], self.block) {
+            only.statement.let_pause();
         }
         self.script.replies.ready(b'I');
         Some(())
@@ -163,19 +150,18 @@ impl<'r, B: Backend> Reader<'r, '_, B> {
     fn query(&mut self, text: &str) -> Option<()> {
         self.forget_unnamed();
         self.script.ends_unnamed = true;
-        let before = self.plain.statements.count();
+        let before = self.plain.statements.len();
         for scanned in &mut self.session.scan_briefly(text, 0)?.ok().filter(|it| !it.0.is_empty())?.0 {
             match scanned.as_mut().ok()? {
                 Scanned::Query(query) if query.parameters == 0 => {
                     let literals = std::mem::take(&mut query.literals);
-                    let particulars = self.particulars(query, literals, TEXT);
-                    self.statement(query, particulars, Describe::IfAny, None)?;
+                    self.statement(query, literals, Describe::IfAny, TEXT)?;
                 }
                 Scanned::Control(control) => self.control(control)?,
                 _ => return None,
             }
         }
-        if self.plain.statements.count() > before {
+        if self.plain.statements.len() > before {
             self.session.show_active(text, self.now);
         }
         Some(())
@@ -184,10 +170,8 @@ impl<'r, B: Backend> Reader<'r, '_, B> {
     /// An unnamed statement that has been replaced need not learn its types, so it is freed while that is cheap.
     fn forget_unnamed(&mut self) {
         self.script.parsed.retain(|prepared| !prepared.name.is_empty());
-        if let Some(gap) = self.script.gaps.last_mut()
-            && gap.fetch.take_if(|fetch| fetch.limit.is_none() && fetch.prepared.name.is_empty()).is_some()
-        {
-            self.plain.statements.let_owner_write_last(gap.describe);
+        if let Some(gap) = self.script.gaps.last_mut() {
+            gap.fetch.take_if(|fetch| fetch.limit.is_none() && fetch.prepared.name.is_empty());
         }
     }
 
@@ -250,21 +234,17 @@ impl<'r, B: Backend> Reader<'r, '_, B> {
             _ => return None,
         };
         let arguments = arguments(&bind, prepared.argument_types(), &query.literals);
-        let mut particulars = self.particulars(query, arguments, bind.result_formats);
-        (particulars.expected_columns, particulars.expected_parameters) =
-            prepared.expected(&particulars.arguments);
+        let (routed, gap) = self.statement(query, arguments, describe, bind.result_formats)?;
+        prepared.hold_to_types(&mut routed.statement);
+        prepared.hold_to_zone(&mut routed.statement);
         let is_untyped = !prepared.is_typed();
-        let fetch = (is_untyped || limit.is_some()).then(|| {
+        // Its types come from its first database, and would have to be asked for.
+        if is_untyped && *prepared.first_database.get_or_init(|| routed.database.clone()) != routed.database {
+            return None;
+        }
+        gap.fetch = (is_untyped || limit.is_some()).then(|| {
             Box::new(Fetch { portal: Default::default(), limit, prepared: prepared.clone(), is_untyped })
         });
-        if prepared.is_from_other_zone(&self.session.settings.current.for_statements) {
-            return None;
-        }
-        let database = self.statement(query, particulars, describe, fetch)?;
-        // Its types come from its first database, and would have to be asked for.
-        if is_untyped && prepared.first_database.get_or_init(|| database.clone()) != database {
-            return None;
-        }
         self.session.show_active(&prepared.shown, self.now);
         Some(())
     }
@@ -280,67 +260,38 @@ impl<'r, B: Backend> Reader<'r, '_, B> {
         Some(())
     }
 
-    fn particulars(&self, query: &Query, arguments: Arguments, result_formats: Formats) -> Particulars {
-        let (template, seed) = (query.template.clone(), self.session.front.host.random());
-        Particulars {
-            template,
-            arguments,
-            seed,
-            result_formats,
-            expected_columns: None,
-            expected_parameters: None,
-        }
-    }
-
-    /// Returns its database.
     fn statement(
         &mut self,
         query: &Query,
-        particulars: Particulars,
+        arguments: Arguments,
         describe: Describe,
-        fetch: Option<Box<Fetch>>,
-    ) -> Option<&Arc<str>> {
+        formats: Formats,
+    ) -> Option<(&mut Routed, &mut Gap)> {
+        let session = self.session;
         if !is_plain(query)
             || self.block == Block::Committed
-            || self.plain.statements.count() == MOST_STATEMENTS
+            || self.plain.statements.len() == MOST_STATEMENTS
         {
             return None;
         }
         self.has_snapshot = true;
-        let (formats, for_owner) = (particulars.result_formats.clone(), fetch.is_none().then_some(describe));
-        let own_bytes = particulars.template.len() + particulars.arguments.size_in_bytes();
-        if self.last.as_ref().is_some_and(|last| last.effect == query.effect && last.names == query.names) {
-            self.plain.statements.push_like_last(particulars, for_owner);
-        } else {
-            let routed = self.routed(query, particulars)?;
-            self.last = Some(Kind {
-                effect: query.effect,
-                names: query.names.clone(),
-                database: routed.database.clone(),
-                timeout: routed.statement.timeout,
-                bytes: routed.statement.size_in_bytes() - own_bytes,
-            });
-            self.plain.statements.push(routed, for_owner);
-        }
-        let Kind { database, timeout, bytes, .. } = self.last.as_ref()?;
-        self.plain.time = self.plain.time.and(*timeout);
-        self.statement_bytes += bytes + own_bytes;
-        if self.statement_bytes > MOST_BYTES || super::across::may_run_across(query, database) {
-            return None;
-        }
-        let at = self.script.replies.bytes.len();
-        self.script.gaps.push(Gap { at, database: database.clone(), describe, formats, fetch });
-        Some(database)
-    }
-
-    /// It may go by nothing of the query but its [`Kind`].
-    fn routed(&self, query: &Query, particulars: Particulars) -> Option<Routed> {
-        let session = self.session;
-        let database = session.route(query).ok()?.filter(|database| !database.starts_with("pg_"))?;
-        let mut statement = session.undated_statement(query, Arguments::default(), TEXT);
-        particulars.apply(&mut statement);
-        let mut terms = session.terms(&database);
-        (statement.now, terms.reads) = (self.now, session.settings.current.reads);
+        let named = session.route(query).ok()?.filter(|database| {
+            !database.starts_with("pg_") && !super::across::may_run_across(query, database)
+        })?;
+        // One copy of the name is enough to keep.
+        let database = self
+            .script
+            .gaps
+            .last()
+            .map(|gap| &gap.database)
+            .filter(|it| **it == named)
+            .cloned()
+            .unwrap_or(named);
+        let statement = session.undated_statement(query, arguments, formats.clone());
+        let routed = Routed { terms: session.terms(&database), database: database.clone(), statement };
+        let routed = self.plain.statements.push_mut(routed);
+        let statement = &mut routed.statement;
+        (statement.now, routed.terms.reads) = (self.now, session.settings.current.reads);
         if let Block::Open(Modes { read_only: Some(read_only), .. }) = self.block {
             statement.read_only = read_only;
         }
@@ -348,10 +299,17 @@ impl<'r, B: Backend> Reader<'r, '_, B> {
             statement.steering = sql::steering::Steering::InBlock;
         }
         statement.timeout = session.timeout(Limit::StatementTimeout, &database);
-        let is_ready = !session.access.is_frozen(&database)
-            && !session.may_mean_users_database(&database, &statement.naming)
-            && session.access.confine(&database, &mut statement).ok()?
-            && session.access.supply_lenders(&database, &mut statement, false);
-        is_ready.then_some(Routed { database, statement, terms })
+        self.plain.time = self.plain.time.and(statement.timeout);
+        self.statement_bytes += statement.size_in_bytes();
+        if self.statement_bytes > MOST_BYTES
+            || session.access.is_frozen(&database)
+            || session.may_mean_users_database(&database, &statement.naming)
+            || !session.access.confine(&database, statement).ok()?
+            || !session.access.supply_lenders(&database, statement, false)
+        {
+            return None;
+        }
+        let gap = Gap { at: self.script.replies.bytes.len(), database, describe, formats, fetch: None };
+        Some((routed, self.script.gaps.push_mut(gap)))
     }
 }

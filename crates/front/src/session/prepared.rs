@@ -17,7 +17,7 @@ use std::{
 };
 
 use sql::{
-    Arguments, Column, Effect, Statement,
+    Column, Effect, Statement,
     scan::{Control, Scanned},
 };
 use values::{Result, SqlError, SqlState, Type, fail};
@@ -175,14 +175,9 @@ impl Prepared {
         if self.is_shown_whole { &self.shown } else { "" }
     }
 
-    /// Whether its literals were read with another time zone or order of dates.
-    pub fn is_from_other_zone(&self, settings: &Option<Arc<sql::Settings>>) -> bool {
-        *self.zone != *zone(settings) || self.date_order != date_order(settings)
-    }
-
     /// Makes a run of it fail if the time zone has changed in a way that its literals would feel.
     pub fn hold_to_zone(&self, statement: &mut Statement) {
-        if self.is_from_other_zone(&statement.settings) {
+        if *self.zone != *zone(&statement.settings) || self.date_order != date_order(&statement.settings) {
             Arc::make_mut(statement.settings.get_or_insert_default()).prepared_in =
                 Some((self.zone.to_string(), self.date_order));
         }
@@ -190,15 +185,12 @@ impl Prepared {
 
     /// Makes a run or description of it fail if it would go by other types than the client does.
     pub fn hold_to_types(&self, statement: &mut Statement) {
-        (statement.expected_columns, statement.expected_parameters) = self.expected(&statement.arguments);
-    }
-
-    /// The columns and the parameters that a run with these arguments is held to.
-    pub fn expected(&self, arguments: &Arguments) -> (Option<u64>, Option<Box<[u32]>>) {
-        let Some(types) = self.types.get() else { return (None, None) };
+        let Some(types) = self.types.get() else { return };
+        statement.expected_columns = types.columns;
         // A portal may have been bound while they were a guess, or unknown.
-        let are_inferred = !types.parameters.is_empty() && arguments.leave_types_to_infer();
-        (types.columns, are_inferred.then(|| types.parameters.clone()))
+        if !types.parameters.is_empty() && statement.leaves_types_to_infer() {
+            statement.expected_parameters = Some(types.parameters.clone());
+        }
     }
 }
 

@@ -235,7 +235,7 @@ impl<B: Backend> Session<'_, B> {
         batch.time = self.block.sent_time.and(batch.time.limit());
         self.block.sent_time = batch.time;
         if self.settings.current.tracks_statements {
-            self.track(batch.statements.iter().map(|it| (it, &it.statement.template)));
+            self.track(&batch.statements);
         }
         batch
     }

@@ -6,5 +6,5 @@
 mod reply;
 mod request;
 
-pub use reply::{Describe, Replies, Severity};
+pub use reply::{Replies, Severity};
 pub use request::{Bind, Fields, Frame, Object};

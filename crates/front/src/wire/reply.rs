@@ -3,7 +3,6 @@
 use std::{fmt::Display, io::Write, ops::Range, sync::Arc};
 
 use bytes::BufMut;
-use serde::{Deserialize, Serialize};
 use sql::{Answer, Column, Format, Formats, Row};
 use values::{SqlError, Type};
 
@@ -20,15 +19,6 @@ pub enum Severity {
     Error,
     /// The connection closes next.
     Fatal,
-}
-
-/// Whether an answer's columns are described before its rows.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Describe {
-    No,
-    /// In a simple query, the columns are described if there are any.
-    IfAny,
-    Asked,
 }
 
 /// Messages that have not been sent yet.
@@ -176,28 +166,13 @@ impl Replies {
 
     /// RowDescription, or NoData.
     pub fn columns(&mut self, columns: Option<&[Column]>, formats: &Formats) {
-        self.describe(Describe::Asked, columns, formats, |relation| relation);
-    }
-
-    /// The same, if it is wanted. `shown` gives the oid that the client knows a column's relation by.
-    pub fn describe(
-        &mut self,
-        describe: Describe,
-        columns: Option<&[Column]>,
-        formats: &Formats,
-        shown: impl Fn(u32) -> u32,
-    ) {
-        let columns = match (describe, columns) {
-            (Describe::No, _) | (Describe::IfAny, None) => return,
-            (Describe::Asked, None) => return self.empty(b'n'),
-            (Describe::IfAny | Describe::Asked, Some(columns)) => columns,
-        };
+        let Some(columns) = columns else { return self.empty(b'n') };
         self.message(b'T', |body| {
             body.put_u16(columns.len() as u16);
             for (index, column) in columns.iter().enumerate() {
                 put_text(body, &column.name);
                 let (relation, number) = column.source.unwrap_or_default();
-                body.put_u32(shown(relation));
+                body.put_u32(relation);
                 body.put_i16(number);
                 body.put_u32(column.shown_oid());
                 body.put_i16(Type::from_oid(column.oid).map_or(-1, Type::length));

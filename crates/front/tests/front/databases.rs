@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use front::{Backend, Cancel, Ending, Forwarded, Outcome, Routed, Transaction};
+use front::{Backend, Cancel, Ending, Outcome, Routed, Transaction};
 use futures::{FutureExt, future::BoxFuture};
 use pages::Image;
 use parking_lot::Mutex;
@@ -242,20 +242,11 @@ impl Backend for Databases {
     type Transaction = Overlay;
     type Flight = (BoxFuture<'static, Outcome>, Cancel);
 
-    /// It goes through the forms that travel between nodes.
-    async fn launch(&mut self, forwarded: Forwarded, _: Option<Duration>) -> Option<Self::Flight> {
+    async fn launch(&mut self, statements: Vec<Routed>, _: Option<Duration>) -> Option<Self::Flight> {
         *self.0.launches.lock() += 1;
-        let (mut this, cancel, mut statements) = (self.clone(), Cancel::default(), Vec::new());
-        let sent: Forwarded = postcard::from_bytes(&postcard::to_stdvec(&forwarded).unwrap()).unwrap();
-        let (layout, own) = (sent.expand(|routed| statements.push(routed)), cancel.clone());
-        let call = async move {
-            let mut outcome = this.whole(statements, Ending::Commit, &own).await;
-            if let Some(written) = layout.write(&outcome.answers).filter(|_| outcome.error.is_none()) {
-                outcome.answers = written.answers().unwrap();
-            }
-            outcome
-        };
-        Some((call.boxed(), cancel))
+        let (mut this, cancel) = (self.clone(), Cancel::default());
+        let own = cancel.clone();
+        Some((async move { this.whole(statements, Ending::Commit, &own).await }.boxed(), cancel))
     }
 
     fn poll_flight(&mut self, (call, _): &mut Self::Flight, context: &mut Context) -> Poll<Option<Outcome>> {

@@ -82,7 +82,7 @@ async fn a_session_that_is_ended_still_reports_the_commit_that_it_had_launched()
     assert_eq!((server.databases.launches(), server.databases.take_calls().matches("whole").count()), (1, 1));
 }
 
-/// Their answers have tables of a database's own, its types, notices and sequence values, or are too large to be written.
+/// Their answers have tables of a database's own, its types, notices and sequence values, or are large.
 const MORE_STEPS: [&str; 14] = [
     "P - SELECT t.a, u.id, u.a + ? FROM m1.t, m1.u WHERE t.a = u.a ORDER BY 1, 2 LIMIT 3 | B - - | DP - | E -",
     "P - SELECT t.a, u.id, v.b FROM m2.t, m2.u, m2.v ORDER BY 1, 2, 3 LIMIT ? | B - - >1 | DP - | E -",
@@ -123,11 +123,11 @@ async fn with_two_merchants(user: &str, database: &str) -> (Server, Wire) {
 
 /// A request that begins with Flush is not plain, and otherwise means the same.
 #[tokio::test]
-async fn a_forwarded_transaction_gives_the_same_bytes_and_stores_the_same_rows() {
+async fn a_plain_request_gives_the_same_bytes_and_stores_the_same_rows() {
     const ROWS: &str = "Q TABLE m?.t ORDER BY a; TABLE m?.u ORDER BY id; SELECT b FROM m?.v ORDER BY b";
     let random = &mut SmallRng::seed_from_u64(fuzz::seed(1));
     for (user, database) in [("postgres", "postgres"), ("clerk", "postgres"), ("clerk", "m1")] {
-        let (forwarding, mut quick) = with_two_merchants(user, database).await;
+        let (server, mut quick) = with_two_merchants(user, database).await;
         let (other, mut general) = with_two_merchants(user, database).await;
         // A connection to `m1` takes `m1.` for a schema.
         let steps = [&STEPS[..], &MORE_STEPS].concat().into_iter().map(|step| match database {
@@ -148,28 +148,14 @@ async fn a_forwarded_transaction_gives_the_same_bytes_and_stores_the_same_rows()
             }
             rounds += 1;
         }
-        let launches = forwarding.databases.launches();
+        let launches = server.databases.launches();
         assert!(launches > rounds / 4, "only {launches} were plain");
         for rows in [ROWS.replace('?', "1"), ROWS.replace('?', "2")] {
-            let mut wires = [forwarding.connect().await, other.connect().await];
+            let mut wires = [server.connect().await, other.connect().await];
             for wire in &mut wires {
                 wire.send(&rows).await;
             }
             assert_eq!(wires[0].receive_exactly(1).await, wires[1].receive_exactly(1).await);
         }
     }
-}
-
-#[tokio::test]
-async fn answers_that_the_owner_has_written_reach_a_session_that_has_stopped_expecting_them() {
-    let (server, mut wire) = Server::with_table().await;
-    server.databases.fail_next(Fault::CommitLate);
-    wire.send(
-        "P - INSERT INTO t VALUES ($1) RETURNING a | B - - 7 | DP - | E - | P - TABLE t | B - - | E - | S",
-    )
-    .await;
-    server.databases.called().await;
-    let cancel = "Q SELECT pg_cancel_backend(pid) AS a FROM pg_stat_activity WHERE query = 'TABLE t'";
-    server.connect().await.check(cancel, "T(a:16) D(t) C(SELECT 1) Z(I)").await;
-    wire.expect("1 2 T(a:23) D(7) C(INSERT 0 1) 1 2 D(7) C(SELECT 1) Z(I)").await;
 }

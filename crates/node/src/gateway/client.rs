@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use front::{Backend, Cancel, Ending, Forwarded, Inquiry, Outcome, Report, Routed, Transaction};
+use front::{Backend, Cancel, Ending, Inquiry, Outcome, Report, Routed, Transaction};
 use futures::{FutureExt, future::join_all};
 use host::Stage;
 use pages::Image;
@@ -19,7 +19,6 @@ use protocol::{ShardId, Timestamp};
 use sql::{ALWAYS_THERE, Description, Effect, RunOptions};
 use values::{SqlError, SqlState};
 
-pub use super::draft::{Draft, new_part};
 use super::{
     flight::Flight, interactive::Interactive, past::moment_of, patience::Patience,
     reservations::Reservations, slices, tries::Tries,
@@ -56,6 +55,36 @@ pub struct Client {
     resumed: Arc<Mutex<Option<Box<Flight>>>>,
     /// See [`Patience`].
     is_patient: Arc<AtomicBool>,
+}
+
+/// A transaction being put together.
+#[derive(Default)]
+pub struct Draft {
+    pub parts: Vec<Part>,
+    pub order: Vec<usize>,
+}
+
+impl Draft {
+    pub fn part(&mut self, shard: ShardId) -> usize {
+        self.parts.iter().rposition(|part| part.shard == shard).unwrap_or_else(|| {
+            self.parts.push(new_part(shard));
+            self.parts.len() - 1
+        })
+    }
+
+    pub fn add(&mut self, statements: impl IntoIterator<Item = Routed>) {
+        for Routed { database, statement, terms } in statements {
+            let index = self.part(ShardId(database));
+            self.parts[index].terms = terms;
+            self.parts[index].creates |= statement.creates_database();
+            self.parts[index].statements.push(statement);
+            self.order.push(index);
+        }
+    }
+
+    pub fn plan(self, goal: Goal) -> Arc<Plan> {
+        Arc::new(Plan { parts: self.parts.into_iter().map(Arc::new).collect(), order: self.order, goal })
+    }
 }
 
 impl Client {
@@ -423,9 +452,12 @@ impl Backend for Client {
         self.is_patient.store(is_patient, Relaxed);
     }
 
-    async fn launch(&mut self, mut statements: Forwarded, time: Option<Duration>) -> Option<Flight> {
-        self.writers.promote_forwarded(&mut statements);
-        Flight::launch(self.sender_of_changes().ok()?, statements, time).await
+    async fn launch(&mut self, statements: Vec<Routed>, time: Option<Duration>) -> Option<Flight> {
+        let mut draft = Draft::default();
+        draft.add(statements);
+        let plan = draft.plan(Goal::Commit);
+        Flight::launch(self.sender_of_changes().ok()?, self.writers.promoted(&plan).unwrap_or(plan), time)
+            .await
     }
 
     fn poll_flight(&mut self, flight: &mut Flight, context: &mut Context) -> Poll<Option<Outcome>> {
@@ -610,6 +642,10 @@ fn on_nothing(shard: &ShardId) -> RunOptions<'_> {
 /// took us for gone.
 pub(super) fn why_canceled(cancel: &Cancel) -> Refusal {
     cancel.get().map_or(Cause::Unreachable.into(), |error| Refusal::Failed(Box::new(error.clone())))
+}
+
+pub fn new_part(shard: ShardId) -> Part {
+    Part { creates: *shard.0 == *ALWAYS_THERE, ..Part::new(shard) }
 }
 
 pub fn outcome(result: Result<Results, Refusal>) -> Outcome {

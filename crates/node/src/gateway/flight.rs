@@ -7,12 +7,11 @@ use std::{
     time::Duration,
 };
 
-use front::{Cancel, Forwarded, Layout, Outcome};
+use front::{Cancel, Outcome};
 use futures::FutureExt;
 use host::{Counted, Instant, Stage};
 use protocol::ShardId;
 
-use super::draft::Draft;
 use crate::{
     incarnation::Incarnation,
     metrics::Kind,
@@ -20,32 +19,10 @@ use crate::{
         call::Asked,
         deadline::Deadline,
         message::{Reply, Request, Task},
-        plan::{Goal, Results},
+        plan::{Plan, Results},
         refusal::{Cause, Refusal},
     },
 };
-
-const FORWARDED_SINCE_FORMAT: u8 = 14;
-
-/// Turns a [`Request::Forwarded`] into the task that it stands for, and says how its answers are to be written. From there on it is
-/// like any other, so its limits, its locks and its errors have one implementation.
-pub fn expand(request: Request, layout: &mut Option<Layout>) -> Request {
-    match request {
-        Request::Forwarded { shard, statements, patience } if statements.firsts().next().is_some() => {
-            let mut draft = Draft::default();
-            *layout = Some(statements.expand(|routed| draft.add([routed])));
-            let creates = draft.parts.iter().any(|part| part.shard == shard && part.creates);
-            Request::Owner {
-                shard,
-                task: Task::of(&draft.plan(Goal::Commit)),
-                patience,
-                creates,
-                resolve: false,
-            }
-        }
-        other => other,
-    }
-}
 
 pub struct Flight {
     incarnation: Arc<Incarnation>,
@@ -60,45 +37,35 @@ impl Flight {
     /// `None` at once if the transaction must wait for anything but admission.
     pub(super) async fn launch(
         incarnation: Arc<Incarnation>,
-        statements: Forwarded,
+        plan: Arc<Plan>,
         time: Option<Duration>,
     ) -> Option<Self> {
-        let (host, terms) = (&incarnation.host, &statements.firsts().next()?.terms);
+        let (host, kind) = (&incarnation.host, Kind::of(&plan)?);
         let (asked_at, mut waited) = (host.now(), Duration::ZERO);
-        let counted = match &terms.tenant {
+        let counted = match &plan.parts[0].terms.tenant {
             Some(merchant) => Some(Box::new(incarnation.shared.under_way.begin(merchant).now_or_never()?)),
             None if incarnation.pacing.may_apply() => return None,
             None => None,
         };
-        let mut shards = Vec::from_iter(statements.firsts().map(|it| ShardId(it.database.clone())));
-        shards.dedup();
-        let (shard, kind) = match &shards[..] {
-            [only] if statements.firsts().any(|it| it.statement.may_write()) => (only.clone(), Kind::Write),
-            [only] => (only.clone(), Kind::Read),
-            several => {
-                let busiest = several.iter().max_by_key(|it| incarnation.coordinator.locking.place_of(it))?;
-                (busiest.clone(), Kind::CrossDatabase)
-            }
-        };
-        let node = incarnation.router.route(&shard).usual(incarnation.me)?;
-        (!shards.iter().any(|shard| incarnation.router.is_troubled(shard))).then_some(())?;
+        let part =
+            if let [only] = &plan.parts[..] { only } else { incarnation.coordinator.locking.busiest(&plan) };
+        let node = incarnation.router.route(&part.shard).usual(incarnation.me)?;
+        (!plan.parts.iter().any(|part| incarnation.router.is_troubled(&part.shard))).then_some(())?;
         let mut admitted = Ok(());
         if !incarnation.admission.is_open(host, Stage::Clients) {
-            admitted = Box::pin(incarnation.admit_on(terms, Stage::Clients)).await;
+            admitted = Box::pin(async { incarnation.admit(Stage::Clients, &Task::of(&plan)).await }).await;
             waited = host.now() - asked_at;
         }
         let asked = admitted.and_then(|()| {
+            let (shard, task) = (part.shard.clone(), Task::of(&plan));
             let patience = Deadline::of_arrival(asked_at).left(asked_at + waited);
-            let mut request = Request::Forwarded { shard: shard.clone(), statements, patience };
-            if bucket::format::active() < FORWARDED_SINCE_FORMAT {
-                request = expand(request, &mut None);
-            }
+            let request = Request::Owner { shard, task, patience, creates: part.creates, resolve: false };
             incarnation
                 .peers
                 .launch(node, request, time.map(|it| it.saturating_sub(waited)))
                 .ok_or(Cause::Unreachable)
         });
-        Some(Self { shard, incarnation, asked, kind, asked_at, counted })
+        Some(Self { shard: part.shard.clone(), incarnation, asked, kind, asked_at, counted })
     }
 
     pub(super) fn poll(&mut self, context: &mut Context) -> Poll<Option<Outcome>> {

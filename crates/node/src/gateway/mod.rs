@@ -3,9 +3,8 @@
 
 pub mod census;
 pub mod client;
-mod draft;
 mod feed;
-pub mod flight;
+mod flight;
 mod format13;
 pub mod interactive;
 mod listener;

@@ -6,7 +6,6 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use front::Forwarded;
 use parking_lot::Mutex;
 use sql::Statement;
 
@@ -31,23 +30,7 @@ impl Writers {
     }
 
     fn has(&self, statement: &Statement) -> bool {
-        statement.is_undecided() && self.has_written(&statement.template)
-    }
-
-    fn has_written(&self, template: &str) -> bool {
-        self.0.lock().contains(&hash(template))
-    }
-
-    /// As [`Writers::promoted`].
-    pub fn promote_forwarded(&self, forwarded: &mut Forwarded) {
-        let writes = |like: &Statement, template| {
-            like.may_write() || like.is_undecided() && self.has_written(template)
-        };
-        if forwarded.firsts().any(|it| it.statement.is_undecided())
-            && forwarded.templates().any(|(first, template)| writes(&first.statement, template))
-        {
-            forwarded.firsts_mut().for_each(Statement::promote);
-        }
+        statement.is_undecided() && self.0.lock().contains(&hash(&statement.template))
     }
 
     /// Promotes those that have written before.

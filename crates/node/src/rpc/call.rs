@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use front::{Cancel, Layout};
+use front::Cancel;
 use futures::{FutureExt, future::BoxFuture};
 use host::Host;
 use sql::Reservation;
@@ -20,7 +20,6 @@ use super::{
     plan::Heat,
     refusal::Refusal,
 };
-use crate::proof::Proven;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CallError {
@@ -64,8 +63,6 @@ pub struct Caller {
     pub cancel: Cancel,
     /// For a large request, until it has its response.
     pub room: Option<Box<Reservation>>,
-    /// For a [`Request::Forwarded`], until its answers have been written.
-    pub layout: Option<Layout>,
     way: Way,
 }
 
@@ -80,7 +77,6 @@ impl Caller {
         Self {
             cancel: connection.incoming.open(call),
             room: None,
-            layout: None,
             way: Way::Peer { connection: connection.clone(), call, tenant },
         }
     }
@@ -96,12 +92,7 @@ impl Caller {
         self.respond(Response { result: Err(refusal), heat: None });
     }
 
-    pub fn respond(self, mut response: Response) {
-        if let (Some(layout), Ok(Reply::Results(results))) = (&self.layout, &response.result)
-            && let Some(written) = Proven::of_results(results, layout)
-        {
-            response.result = Ok(Reply::Written(written));
-        }
+    pub fn respond(self, response: Response) {
         match self.way {
             Way::Here(caller) => drop(caller.send(Returned::Whole(response))),
             Way::Peer { connection, call, tenant } => {
@@ -140,10 +131,7 @@ impl Asked {
     ) -> Self {
         let ((respond, returned), cancel) = (oneshot::channel(), Cancel::default());
         cancel.allow(host, time_left);
-        handler.serve(
-            request,
-            Caller { cancel: cancel.clone(), room: None, layout: None, way: Way::Here(respond) },
-        );
+        handler.serve(request, Caller { cancel: cancel.clone(), room: None, way: Way::Here(respond) });
         Self { returned, sent: None, callee: Some(Callee::Here(cancel)) }
     }
 

@@ -92,7 +92,6 @@ impl Haste {
             {
                 Self::Patient
             }
-            Request::Forwarded { .. } => Self::Patient,
             _ => Self::Urgent,
         }
     }

@@ -222,7 +222,7 @@ impl Link {
         let is_unresponsive = state.silent_for(now) >= state.patience;
         let connection = state.connection.as_mut().filter(|_| !patience.is_zero()).ok_or(patience)?;
         if is_unresponsive
-            && request.begins()
+            && matches!(request, Request::Owner { task, .. } if task.begins().is_some())
             && !crowd::has_room(connection.calls.len(), || peers.shared.front.sessions())
         {
             return Err(Duration::ZERO);

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use front::{Forwarded, Reads, Terms, Written, tie_answers};
+use front::{Reads, Terms, tie_answers};
 use pages::{Fork, Pinned};
 use protocol::{
     Cut, Decision, DecisionQuery, DecisionReport, Epoch, Frontier, GroupId, IncarnationId, Position,
@@ -302,12 +302,6 @@ pub enum Request {
     MayGive(IncarnationId),
     /// What is your part in the map? From format 14.
     Role,
-    /// A whole transaction for this shard's owner, which [expands](crate::gateway::flight::expand) it to a task. From format 14.
-    Forwarded {
-        shard: ShardId,
-        statements: Forwarded,
-        patience: Duration,
-    },
 }
 
 impl Request {
@@ -321,19 +315,8 @@ impl Request {
         matches!(self, Self::Owner { task: Task::Run(..), .. })
     }
 
-    /// Whether it [begins](Task::begins) a transaction.
-    pub fn begins(&self) -> bool {
-        match self {
-            Self::Owner { task, .. } => task.begins().is_some(),
-            other => matches!(other, Self::Forwarded { .. }),
-        }
-    }
-
     /// Whose work it is, unless it is the cluster's own.
     pub fn tenant(&self) -> Option<&Arc<str>> {
-        if let Self::Forwarded { statements, .. } = self {
-            return statements.firsts().next().map(|first| first.terms.tenant_or(&first.database));
-        }
         let Self::Owner { shard, task, .. } = self else { return None };
         match task {
             Task::Run(part, ..)
@@ -518,15 +501,12 @@ pub enum Reply {
     Ended(Vec<Token>),
     MayGive(bool),
     Role(Role),
-    /// The results of a [`Request::Forwarded`] that has committed, until they reach its caller.
-    Written(Proven<Written>),
 }
 
 impl Reply {
     pub fn unpack(self) -> Result<Self, Refusal> {
         match self {
             Self::Packed(packed) => packed.unpack().map(Self::Results).map_err(Refusal::unexpected),
-            Self::Written(written) => written.unpack().map(Self::Results).map_err(Refusal::unexpected),
             other => Ok(other),
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use front::{Layout, Terms, Written};
+use front::Terms;
 use host::Host;
 use protocol::{Epoch, IncarnationId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -280,12 +280,6 @@ impl From<Results> for front::Outcome {
 }
 
 impl Results {
-    /// `None` unless they are a few small answers, and nothing else.
-    pub fn write(&self, layout: &Layout) -> Option<Written> {
-        let Self { answers, error: None, revised: None, unanswered: None } = self else { return None };
-        layout.write(answers)
-    }
-
     pub fn add_unanswered(&mut self, later: Answer) {
         match &mut self.unanswered {
             Some(earlier) => {

@@ -173,12 +173,8 @@ impl Locking {
 
     /// The part that is locked last, and whose owner coordinates.
     pub fn busiest<'a>(&self, plan: &'a Plan) -> &'a Part {
-        plan.parts.iter().max_by_key(|part| self.place_of(&part.shard)).expect("a plan has parts")
-    }
-
-    /// The greatest is the busiest.
-    pub fn place_of<'a>(&self, shard: &'a ShardId) -> impl Ord + use<'a> {
-        (self.router.heat(shard), shard)
+        let heat_and_name = |part: &&'a Arc<Part>| (self.router.heat(&part.shard), &part.shard);
+        plan.parts.iter().max_by_key(heat_and_name).expect("a plan has parts")
     }
 
     pub async fn lock_all(

@@ -7,7 +7,6 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use front::Written;
 use futures::{StreamExt, stream::FuturesUnordered};
 use host::{Host, give_way};
 use parking_lot::Mutex;
@@ -40,7 +39,6 @@ pub struct Awaited {
 }
 
 enum Held {
-    Written(Written),
     Small(Packed),
     Large(Box<Results>),
 }
@@ -58,7 +56,6 @@ impl Parked {
     /// Returns the shard, if it has a version to advance to.
     fn respond(self, proof: Result<Proof, Refusal>) -> Option<Arc<Shard>> {
         let result = proof.map(|proof| match self.answer {
-            Held::Written(written) => Reply::Written(proof.covers(written)),
             Held::Small(packed) => Reply::Packed(proof.covers(packed)),
             Held::Large(results) => Reply::Results(proof.covers(*results)),
         });
@@ -84,12 +81,8 @@ impl Parking {
 
     /// Responds to the caller once the results are proven, or cannot be.
     pub fn park(self: &Arc<Self>, shard: Arc<Shard>, results: Results, awaited: Awaited, mut caller: Caller) {
-        let written = caller.layout.take().and_then(|layout| results.write(&layout)).map(Held::Written);
-        let small = written.or_else(|| Packed::of(&results).map(Held::Small));
-        if small.is_some() {
-            caller.expect_small_response();
-        }
-        let answer = small.unwrap_or_else(|| Held::Large(Box::new(results)));
+        let packed = Packed::of(&results).inspect(|_| caller.expect_small_response());
+        let answer = packed.map_or_else(|| Held::Large(Box::new(results)), Held::Small);
         let is_unusual = awaited.ticket.gate.is_deferred()
             || awaited.may_write && !shard.witnessed.initialized()
             || awaited.appended_bytes > Some(sql::FREE_BYTES)
