@@ -7,7 +7,7 @@ Kind: decision. Area: speed. Status: current.
 A transaction costs the nodes 120 to 180 µs at saturation, and SQLite has about a tenth of that. A prototype gained 1.13 times by sending the client's bytes to the owner, running them there in batches, and sending the replies' bytes back.
 It took only simple queries, and had no roles, admission, cancels, statistics or lost links. We wanted that gain with all of those, and agreed to stop if it came out under 1.1.
 
-**It came out at 1.01, so [plain requests](lanes.md) stay as they are.** The commit "Send what a transaction's statements share once, and write its replies at its owner" has the code, and the next one takes it out.
+**It came out at 1.01, so [plain requests](lanes.md) stay as they are.** Commit 43190cb2 has the code, and f5bab320 takes it out.
 
 ## What was built
 
