@@ -5,7 +5,7 @@ Kind: decision. Area: storage. Status: current.
 ## The problem
 
 A stored page has about 2 KB. To read one from the disk cache, a run asked the kernel for its whole slot of 16 KB without waiting, since [only the slot had 64 bits of checksum](bug-the-disk-cache-trusted-32-bits.md).
-If that failed, the fetch slept for 1 ms and tried again. If that failed too, or it wanted two pages of a frame, it took a thread. So 3.6 reads took 104 KB from the device.
+If that failed, the fetch slept for 1 ms and tried again. If that failed too, or it wanted two pages of a frame, it took a thread. So 3.7 reads took 108 KB from the device.
 
 ## What we do
 
@@ -14,14 +14,12 @@ If that failed, the fetch slept for 1 ms and tried again. If that failed too, or
   A snapshot's scattered pages go the same way, 64 at a time. Dense runs are still read as frames.
 - **They go past the kernel's cache, unless that is of use.** A read in place spares the run a second try, so it must stay where the kernel has the room. We count how those fare. While most fail, only one in 32 is tried.
 
-`scale billing --size 2GB --memories 256MiB --rates 400`, one run each, with development builds on a busy machine. Figures are for one transaction.
+`scale billing --size 2GB --memories 256MiB --rates 400`, with development builds on a busy machine. Figures are for one transaction.
 
 | | Fetches in a row | Disk reads | KB from the device |
 |---|---|---|---|
-| [Heaps](wide-tables-are-heaps.md) and [stand-ins](scouting.md#the-rows-behind-an-index) | 1.84 | 3.63 | 104 |
-| And this | 2.05 | 3.21 | 11.6 |
-
-There are more fetches, probably since a page no longer comes along by chance in the slot of another.
+| [Heaps](wide-tables-are-heaps.md), in two runs | 1.84 to 2.07 | 3.6 to 3.7 | 104 to 108 |
+| With [stand-ins](scouting.md#the-rows-behind-an-index) and this | 2.05 | 3.2 | 11.6 |
 
 ## Options
 

@@ -29,8 +29,27 @@ With [heaps](wide-tables-are-heaps.md), most rows are reached through an index. 
 A run that missed the neighbour of a page that it had just read was also taken for a scan. But a split reads both neighbours. One insert into two full indexes fetched 96 pages in 5 fetches, and now at most 14 in 2.
 A short run now counts as a scan only after three siblings in a row. Until then it gets a stand-in, and two pages ahead. To guess little in a transaction's first six misses instead would cost every cold scan six round trips, and this costs it one.
 
-In `scale billing --size 2GB --memories 256MiB --rates 400`, the two took fetches in a row from 2.07 to 1.84, disk reads from 3.68 to 3.63, and KB from the device from 108 to 104. That is one run each.
-Only a quarter of its transactions read several rows behind an index.
+Those counts are from `the_rows_behind_an_index_are_fetched_together_whatever_their_keys` and `a_split_is_not_taken_for_a_scan`. We have no figure for these two changes alone under `scale billing`.
+One was written here, 2.07 fetches against 1.84, and it was false: the second program had not been rebuilt, so both runs were of the same one. That gap is the noise between two runs.
+
+## A long scan of an index
+
+Timing heaps on queries that we had not tuned to found a cliff. A run that had missed twelve times fetched the 4 MB around each further miss. In a table larger than memory, those were gone before they were used.
+That had always been so for a secondary index, and a heap made it so for `ORDER BY id`.
+
+- If the last two entries of an index's leaf led to pages that the run has just read, it now fetches the leaves of all the other entries together. It finds them from the table's root, which is the oldest interior page that leads to the missing one.
+- If the disk has a page, its neighbourhood is fetched only at every sixteenth miss there, which is about when that has been paid for.
+
+One run each on a busy machine, with development builds, on 500,000 rows of 600 bytes with a uuid key, `--memory 256MiB`, and the kernel's cache kept empty. Each includes a round trip to the bucket.
+
+| Query | db2d051f, clustered | A heap | With both changes |
+|---|---|---|---|
+| 100 rows in the key's order | 68 ms | 82 ms | 84 ms |
+| 1,000 | 38 ms | 8.8 s | 181 ms |
+| 20,000 | 188 ms | Over 40 s | **2.1 s** |
+| About 1,000 by a secondary index | 16.7 s | 14.7 s | 131 ms |
+
+A long range of a heap's key still takes a read for each row, where a clustered table takes one for five.
 
 ## What must not see a stand-in
 

@@ -34,7 +34,7 @@ A key that ends in a number, such as (invoice, line), keeps together rows that a
 
 [Stand-ins](scouting.md#the-rows-behind-an-index) and [single pages](reading-single-pages.md) follow from there.
 
-**What it costs.** A scan in the order of the key now visits the table at random. An index no longer holds the key, so `SELECT id ... WHERE customer = ?` reads the rows. PostgreSQL has both costs too.
+**What it costs.** A scan in the order of the key now visits the table at random, [and beyond memory that shows](scouting.md#a-long-scan-of-an-index). An index no longer holds the key, so `SELECT id ... WHERE customer = ?` reads the rows. PostgreSQL has both costs too.
 
 ## The catalog
 

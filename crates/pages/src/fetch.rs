@@ -34,6 +34,9 @@ const THREAD_PATIENCE: Duration = Duration::from_secs(20);
 const LOOK_FOR_A_STOP_EVERY: Duration = Duration::from_millis(10);
 /// A transaction that has missed this often is not a few lookups.
 const PATIENT_MISSES: usize = 12;
+/// Reading a neighbourhood from the disk takes as long as so many of its pages do one by one.
+const MISSES_NEARBY: u8 = 16;
+const MOST_NEIGHBOURHOODS: usize = 4096;
 /// A lookup that crosses into the next leaf, or splits one, looks like a scan, but it ends within this many misses.
 const LOOKUP_MISSES: usize = 3;
 /// Read-ahead of up to this many pages is small enough to be served as if demanded.
@@ -47,6 +50,8 @@ pub struct Held {
     pub(crate) pages: usize,
     pub(crate) streak: Option<Box<Streak>>,
     misses: usize,
+    /// How often it has missed a page that the disk had, by the first page of its neighbourhood.
+    misses_nearby: host::Map<PageNumber, u8>,
     overflowed: bool,
     /// Its part of what all transactions that are more than a few lookups may hold.
     room: Vec<OwnedSemaphorePermit>,
@@ -57,6 +62,17 @@ impl Held {
     /// start may never get further, and the run should [wait](crate::OnMiss::Wait) for its pages instead.
     pub fn is_full(&self) -> bool {
         self.overflowed
+    }
+
+    /// Counts a miss that the disk can serve. If a table is larger than memory, most of a neighbourhood is gone again before
+    /// it is used, so each must be paid for anew.
+    fn has_earned(&mut self, neighbourhood: PageNumber) -> bool {
+        if self.misses_nearby.len() >= MOST_NEIGHBOURHOODS {
+            self.misses_nearby.clear();
+        }
+        let count = self.misses_nearby.entry(neighbourhood).or_default();
+        *count = (*count + 1) % MISSES_NEARBY;
+        *count == 0
     }
 
     /// Hundreds of transactions may be cold at once, so a bound on each is no bound on the node.
@@ -195,7 +211,10 @@ impl Image {
         let began = store.host.now();
 
         let mut alongside = std::mem::take(&mut miss.scouted);
-        let (mut wanted, mut urgency) = self.guess(miss, held.misses);
+        let wants_neighbours = miss.ahead.is_empty()
+            && held.misses > PATIENT_MISSES
+            && (!base.is_on_disk(page).await? || held.has_earned(neighbourhood(base, page).start));
+        let (mut wanted, mut urgency) = self.guess(miss, held.misses, wants_neighbours);
         // A lookup needs a few fetches in a row. If each went to the back of a long queue, its client would give up.
         if urgency == Urgency::Demand && (is_shelfs_first || (2..=PATIENT_MISSES).contains(&held.misses)) {
             urgency = Urgency::Again;
@@ -248,11 +267,16 @@ impl Image {
     }
 
     /// What to fetch along with a transaction's `misses`th miss, likeliest first.
-    fn guess(&self, Miss { page, mut ahead, .. }: Miss, misses: usize) -> (Vec<PageNumber>, Urgency) {
+    fn guess(
+        &self,
+        Miss { page, mut ahead, .. }: Miss,
+        misses: usize,
+        wants_neighbours: bool,
+    ) -> (Vec<PageNumber>, Urgency) {
         let base = self.0.base();
         if misses <= LOOKUP_MISSES && base.shelf.store.is_rationed() {
             (Vec::new(), Urgency::Demand)
-        } else if ahead.is_empty() && misses > PATIENT_MISSES {
+        } else if wants_neighbours {
             let Range { start, end } = neighbourhood(base, page);
             ((page..end).chain(start..page).collect(), Urgency::Guess)
         } else {

@@ -48,6 +48,7 @@ mod pin;
 mod prefetch;
 mod publish;
 mod purge;
+mod rowids;
 mod rows;
 mod snapshot;
 mod spare;

@@ -318,6 +318,16 @@ impl Snapshot {
         Ok(index)
     }
 
+    pub async fn is_on_disk(&self, number: PageNumber) -> Result<bool, PageError> {
+        if self.shelf.store.disk_capacity().is_none() {
+            return Ok(false);
+        }
+        let root = self.root().await?;
+        let [Place::Frame(object, span)] = self.places(&root, &[number]).await?[..] else { return Ok(false) };
+        let object = root.position(object).map(|position| &root.objects[position]);
+        Ok(object.is_some_and(|object| self.shelf.store.retain_on_disk(object, span.frame.into())))
+    }
+
     /// Where each of `numbers`, which are in order, is stored.
     pub async fn places(&self, root: &Root, numbers: &[PageNumber]) -> Result<Vec<Place>, PageError> {
         let by_section = numbers.chunk_by(|one, other| root.section_of(*one) == root.section_of(*other));

@@ -3,11 +3,15 @@
 //! A run may be scanning if it has just read the page beside the one it lacks. "Beside" is by the
 //! parent's order and not by page number, because an index's leaves lie all over the file.
 //! But a lookup may cross into the next leaf, and an insert into a full one reads both of its neighbours.
+//!
+//! A run may also be scanning an index, and looking up each entry's row. Those rows lie anywhere, but the index says where.
+
+use std::{num::NonZero, ops::RangeInclusive};
 
 use crate::{
     btree,
     page::{Page, PageNumber},
-    stand_in,
+    rowids, stand_in,
 };
 
 const REMEMBERED: usize = 16;
@@ -21,6 +25,10 @@ const SCANNED_SIBLINGS: usize = 3;
 const CAUTIOUS_AHEAD: usize = SCANNED_SIBLINGS - 1;
 /// A join may have a few indexes open at once.
 const OPEN_INDEXES: usize = 3;
+/// And a few tables.
+const ROOTS: usize = 8;
+/// No tree of a file that SQLite allows is deeper.
+const MOST_LEVELS: usize = 8;
 /// No tuning reads further ahead than this.
 const MAX_AHEAD: usize = 8192;
 
@@ -69,6 +77,9 @@ pub struct Trail {
     pages: Ring,
     parents: Ring,
     index_leaves: Ring,
+    /// The lowest numbers among the tables' interior pages that it has read, in order. A root is read once and then kept
+    /// open, but it is mostly older than its children.
+    roots: [Option<NonZero<PageNumber>>; ROOTS],
 }
 
 impl Trail {
@@ -76,6 +87,13 @@ impl Trail {
         self.pages.push(number);
         if btree::is_interior(number, page) {
             self.parents.push(number);
+            if page[0] == btree::TABLE_INTERIOR
+                && let Some(at) = self.roots.iter().position(|root| root.is_none_or(|it| it.get() >= number))
+                && self.roots[at] != NonZero::new(number)
+            {
+                self.roots[at..].rotate_right(1);
+                self.roots[at] = NonZero::new(number);
+            }
         } else if page[0] == btree::INDEX_LEAF {
             self.index_leaves.push(number);
         }
@@ -107,7 +125,11 @@ impl Trail {
     }
 
     /// Also says whether the run seems to be looking something up.
-    pub fn miss(&self, page: PageNumber, at_hand: impl FnMut(PageNumber) -> Option<Page>) -> (Miss, bool) {
+    pub fn miss(
+        &self,
+        page: PageNumber,
+        mut at_hand: impl FnMut(PageNumber) -> Option<Page>,
+    ) -> (Miss, bool) {
         let just_read = |number: &PageNumber| {
             self.pages.numbers.contains(number) || self.parents.numbers.contains(number)
         };
@@ -116,7 +138,7 @@ impl Trail {
         let beyond = |last: PageNumber| (last..PageNumber::MAX).skip(1);
         let window = (self.pages.count * GROWTH).min(MAX_AHEAD);
 
-        let Some((position, family, ..)) = self.family(page, at_hand) else {
+        let Some((position, family, parent, content)) = self.family(page, &mut at_hand) else {
             // A long value's pages, or a scan whose parent has been forgotten.
             let count = if page > 1 && just_read(&(page - 1)) { window } else { 0 };
             return (Miss { ahead: beyond(page).take(count).collect(), ..Miss::of(page) }, false);
@@ -136,11 +158,52 @@ impl Trail {
         } else {
             (Vec::new(), 0)
         };
+        if is_long && streak < SCANNED_SIBLINGS && content[0] == btree::TABLE_INTERIOR {
+            let rows = rowids::allowed(parent, &content, position);
+            let mut indexes = self.index_leaves.newest_first().take(OPEN_INDEXES);
+            if let Some(next) = indexes.find_map(|index| self.next_by_index(index, page, &rows, &mut at_hand))
+            {
+                ahead = next;
+            }
+        }
         let is_lookup = ahead.is_empty() || (!is_long && streak < SCANNED_SIBLINGS);
         if is_lookup {
             ahead.truncate(CAUTIOUS_AHEAD);
         }
         (Miss { ahead, ..Miss::of(page) }, is_lookup)
+    }
+
+    /// The leaves that the rest of an index's leaf leads to, if it has led the run to the last two and now to `page`, which
+    /// has these `rows`.
+    fn next_by_index(
+        &self,
+        index: PageNumber,
+        page: PageNumber,
+        rows: &RangeInclusive<i64>,
+        mut at_hand: impl FnMut(PageNumber) -> Option<Page>,
+    ) -> Option<Vec<PageNumber>> {
+        let entries = Vec::from_iter(rowids::in_index(&at_hand(index)?));
+        let mut child = |parent, rowid| rowids::child_for(&at_hand(parent)?, rowid);
+        for at in (0..entries.len()).filter(|&at| rows.contains(&entries[at])) {
+            let levels_below = |root: NonZero<PageNumber>| {
+                let path = std::iter::successors(Some(root.get()), |&parent| child(parent, entries[at]));
+                Some((root.get(), path.take(MOST_LEVELS).position(|it| it == page)?))
+            };
+            let (root, levels) = self.roots.into_iter().flatten().find_map(levels_below)?;
+            // If an interior page is missing, that is what the row needs first.
+            let mut leaf =
+                |&rowid: &i64| (0..levels).fold(root, |parent, _| child(parent, rowid).unwrap_or(parent));
+            let (before, after) = (&entries[..at], &entries[at + 1..]);
+            let mut were_read = |two: Option<&[i64; 2]>| {
+                two.is_some_and(|two| two.iter().all(|rowid| self.pages.numbers.contains(&leaf(rowid))))
+            };
+            if were_read(before.last_chunk()) {
+                return Some(after.iter().map(leaf).collect());
+            } else if were_read(after.first_chunk()) {
+                return Some(before.iter().rev().map(leaf).collect());
+            }
+        }
+        None
     }
 
     /// A leaf to take the page's place, which counts as read.

@@ -105,6 +105,49 @@ async fn scans_read_ahead_in_either_direction_and_through_an_index() {
     }
 }
 
+/// The cache holds a twentieth of the table, whose rows lie in no order of the index.
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_that_lie_all_over_a_large_table_cost_about_a_page_each() {
+    let (world, folder) = (
+        World::on(Host::real(), Duration::ZERO, Tuning::default()),
+        tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
+    );
+    let node = world
+        .node_with(CacheConfig { memory_bytes: 2 * MIB, disk: Some((folder.path().into(), Some(1 << 30))) });
+    world.load(0, 200_000).await;
+    let owner = world.open(&node, 2).await.unwrap();
+    let cost = async |query: &'static str| {
+        let (image, before) = (owner.tip.clone(), (node.stats().misses, owner.fetched_so_far().0));
+        let run = move || {
+            let connection = Connection::open().unwrap();
+            connection.attach(&image, OnMiss::Wait);
+            rows(connection.sqlite(), query).unwrap()
+        };
+        let answer = tokio::task::spawn_blocking(run).await.unwrap();
+        (answer, node.stats().misses - before.0, owner.fetched_so_far().0 - before.1)
+    };
+    for by_index in [
+        "SELECT count(v) FROM (SELECT v FROM t INDEXED BY by_k ORDER BY k LIMIT 2000)",
+        "SELECT count(v) FROM (SELECT v FROM t INDEXED BY by_k ORDER BY k DESC LIMIT 2000)",
+    ] {
+        let (count, misses, pages) = cost(by_index).await;
+        assert!(count == "2000" && misses < 150 && pages < 60_000, "{misses} misses, {pages} pages");
+    }
+
+    // These follow no index. The disk has the table, and the kernel's cache has none of it.
+    cost("SELECT count(v) FROM t").await;
+    world.host.sleep(Duration::from_secs(1)).await;
+    let frames = std::fs::File::open(folder.path().join("frames")).unwrap();
+    frames.sync_all().unwrap();
+    rustix::fs::fadvise(frames, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    let (count, _, pages) = cost(
+        "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 500) \
+         SELECT count(v) FROM n CROSS JOIN t ON id = i * 77773 % 199999",
+    )
+    .await;
+    assert!(count == "500" && pages < 50_000, "{pages} pages");
+}
+
 #[tokio::test(start_paused = true)]
 async fn transactions_that_miss_the_same_page_share_one_get() {
     let world = loaded(20_000, Tuning { neighbourhood_pages: 1, ..Tuning::default() }).await;
