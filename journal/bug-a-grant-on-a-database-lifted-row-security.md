@@ -28,6 +28,7 @@ Binding the role was one line. It could then still do each of these, so `define/
 | Disable row security, drop a policy, take the table, or drop it by `CASCADE` | 42501 |
 | Add a check or an index whose error shows a hidden value | 42501, before any row is read |
 | Replace a function or a view that a policy or the owner's code uses | 42501 for all that it did not make. Bodies in PL/pgSQL record no uses |
+| Add a check to a column's domain, or replace an index's function, and read the error. The first fix missed these: they failed only after the rows had been read | 42501 beforehand. Types are reserved too |
 | Give its own view to the table's owner | 42501 |
 | Put a `BEFORE` trigger on a table with a cascading key, which runs as that table's owner, `postgres` | The table becomes its own |
 | Read the past, or the feed | As for a role without `CREATE`. That costs a leased read for each window, or each 2 s |

@@ -174,3 +174,24 @@ async fn only_the_platform_or_its_owner_changes_the_ledger_of_migrations() {
         .await;
     expect(&deploy, &[(insert, "")]).await;
 }
+
+#[tokio::test]
+async fn no_error_of_a_definition_shows_a_row_that_anothers_policy_hides() {
+    let (_server, [administrator, merchant, ..]) = roles().await;
+    let set_up = "CREATE DOMAIN code AS text; CREATE TYPE state AS ENUM ('open');
+        CREATE FUNCTION key_of(text) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT length($1)';
+        CREATE TABLE cards (n int, secret code, state state) PARTITION BY LIST (n); CREATE INDEX ON cards (key_of(secret));
+        CREATE TABLE first PARTITION OF cards FOR VALUES IN (1); INSERT INTO cards VALUES (1, 'swordfish', 'open');
+        ALTER TABLE cards ENABLE ROW LEVEL SECURITY";
+    administrator.batch_execute(set_up).await.unwrap();
+    for denied in [
+        "ALTER DOMAIN code ADD CHECK (VALUE::int > 0)",
+        "CREATE OR REPLACE FUNCTION key_of(text) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1::int'",
+        "ALTER TYPE state RENAME VALUE 'open' TO 'closed'",
+        "CREATE TABLE second PARTITION OF cards DEFAULT",
+        "DROP TABLE first",
+    ] {
+        assert_eq!(ask(&merchant, denied).await, "42501", "{denied}");
+    }
+    expect(&merchant, &[("CREATE TYPE own AS ENUM ('a')", ""), ("ALTER TYPE own ADD VALUE 'b'", "")]).await;
+}

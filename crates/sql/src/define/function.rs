@@ -365,6 +365,7 @@ impl Definer<'_> {
                         "cannot change the result or the parameters of existing function {name}"
                     );
                 }
+                self.check_not_reserved(id)?;
                 self.keeping_indexes(|definer| {
                     definer.object_mut(id).body = Body::Function(function);
                     Ok(())

@@ -89,6 +89,8 @@ pub struct Definer<'a> {
     headway: Cell<Headway>,
     /// The statement says ONLY, and so leaves a table's partitions alone.
     is_only: bool,
+    /// What the definition must [leave as it is](reserved).
+    reserved: host::Set<Id>,
     /// See [`Definer::weaker_locks`].
     shown_locks: Vec<(Id, Option<crate::locks::Mode>)>,
 }
@@ -154,6 +156,7 @@ impl<'a> Definer<'a> {
                 false => context.authority().usable(&context.catalog, context.path.clone()),
             },
             is_only: false,
+            reserved: Default::default(),
             shown_locks: Vec::new(),
             notice: None,
             slice: None,
@@ -171,13 +174,13 @@ impl<'a> Definer<'a> {
         if self.slice.is_none() {
             self.shown_locks = self.weaker_locks(definition);
         }
-        let reserved = self.reserved()?;
-        self.check_rows_untouched(definition, &reserved)?;
+        self.reserved = self.find_reserved()?;
+        self.check_rows_untouched(definition)?;
         self.make_temporary_schema(definition)?;
         let answer = self.apply(definition)?;
         self.authorize_new_names()?;
         self.catalog.views.iter_mut().for_each(catalog::View::align_stand_in);
-        self.check_unchanged(&reserved)?;
+        self.check_unchanged()?;
         self.check_temporary().map(|()| answer)
     }
 

@@ -185,8 +185,7 @@ impl Definer<'_> {
                 None => self.keeps_what_it_makes(schema).then(|| self.actor.clone()),
             };
             owner.iter().for_each(|owner| self.rights.set_owner(id, owner));
-            let is_made =
-                matches!(object, Object::Table | Object::Function | Object::Procedure | Object::Aggregate);
+            let is_made = object == Object::Table || self.catalog.object(id).is_some();
             if is_made
                 && !self.actor.is_superuser()
                 && !self.rights.owners.contains_key(&id)

@@ -3,7 +3,8 @@
 //! Such a role counts as an owner of all else. But it would be pointless to bind it by a policy that it could drop, or to
 //! record its migrations in a ledger that it could edit. So these are *reserved* for their real owners and the platform:
 //!
-//! - a table with row security, and in its database every view and function, since its owner's code may run them;
+//! - a table with row security and its partitions, and in its database every view, function and type, since its policies,
+//!   its rows or its owner's code may use them;
 //! - the [ledger](ledger()) of migrations.
 //!
 //! A definition can reach an object in many ways, CASCADE among them. So it is judged by what it has done to the catalog.
@@ -14,7 +15,7 @@ use values::Result;
 
 use super::{
     Definer,
-    tree::{Alteration, Definition},
+    tree::{About, Alteration, Definition},
 };
 use crate::{
     locks::differ,
@@ -22,17 +23,17 @@ use crate::{
     rights::{Actor, Authority, Makers, Rights, denied, ledger, ledger_denied},
 };
 
-/// The stored forms of the definitions that can be reserved.
-fn definitions(catalog: &Catalog) -> impl Iterator<Item = (Id, Vec<u8>)> {
-    fn stored(definition: &impl serde::Serialize) -> Vec<u8> {
+/// The stored forms of these definitions.
+fn definitions(catalog: &Catalog, among: &Set<Id>) -> Vec<(Id, Vec<u8>)> {
+    fn stored(id: Id, definition: &impl serde::Serialize) -> (Id, Vec<u8>) {
         let bytes = postcard::to_stdvec(definition).expect("plain data serializes");
         account::charge(1 + bytes.len() / 8);
-        bytes
+        (id, bytes)
     }
-    let functions = catalog.objects().filter(|it| it.as_function().is_some());
-    (catalog.tables.iter().map(|it| (it.id, stored(it))))
-        .chain(catalog.views.iter().map(|it| (it.id, stored(it))))
-        .chain(functions.map(|it| (it.id, stored(it))))
+    (catalog.tables.iter().filter(|it| among.contains(&it.id)).map(|it| stored(it.id, it)))
+        .chain(catalog.views.iter().filter(|it| among.contains(&it.id)).map(|it| stored(it.id, it)))
+        .chain(catalog.objects().filter(|it| among.contains(&it.id)).map(|it| stored(it.id, it)))
+        .collect()
 }
 
 impl Definer<'_> {
@@ -53,7 +54,7 @@ impl Definer<'_> {
     }
 
     /// The objects that the definition must leave as they are. Comes before it.
-    pub(super) fn reserved(&self) -> Result<Set<Id>> {
+    pub(super) fn find_reserved(&self) -> Result<Set<Id>> {
         let mut reserved = Set::default();
         if let Some(ledger) = ledger(self.before)
             && !self.runner.connection.context().may_change_ledger(ledger.id)
@@ -63,16 +64,16 @@ impl Definer<'_> {
         if self.is_restricted() {
             let (authority, makers) = (self.authority(), Makers::load(self.runner.connection)?);
             let secured = self.before.tables.iter().filter(|it| it.has_row_security);
-            reserved.extend(secured.filter(|it| !authority.is_owner_of(it)).map(|it| it.id));
+            let closed = secured.filter(|it| !authority.is_owner_of(it));
+            reserved.extend(closed.flat_map(|it| self.with_partitions(it.id)));
             let is_anothers = |id: &Id| {
                 let owner = self.rights.owners.get(id).copied().or_else(|| makers.of(*id).map(|it| it.key()));
                 !owner.is_some_and(|owner| self.actor.answers_to(owner))
             };
-            let functions = self.before.objects().filter(|it| it.as_function().is_some()).map(|it| it.id);
+            let objects = self.before.objects().map(|it| it.id);
             let lasting =
                 |id: &Id| !self.before.find_id(*id).is_some_and(|it| self.before.is_temporary(it.schema()));
-            reserved
-                .extend(Rights::lending(self.before).filter(lasting).chain(functions).filter(is_anothers));
+            reserved.extend(Rights::lending(self.before).filter(lasting).chain(objects).filter(is_anothers));
         }
         Ok(reserved)
     }
@@ -81,19 +82,31 @@ impl Definer<'_> {
         match ledger(self.before) {
             Some(ledger) if ledger.id == object => ledger_denied(),
             _ => denied(self.before, NOT_OWNER, object).with_hint(
-                "Where another role's table has row security, CREATE on the database does not cover that table, or others' views and functions.",
+                "Where another role's table has row security, CREATE on the database does not cover that table, or others' views, functions and types.",
             ),
         }
     }
 
+    /// Comes before a function or a type is changed, which may have the rows that use it read again.
+    pub(super) fn check_not_reserved(&self, object: Id) -> Result<()> {
+        if self.reserved.contains(&object) { Err(self.refusal(object)) } else { Ok(()) }
+    }
+
     /// Comes before a definition that reads or removes a table's rows. Its errors could show them.
-    pub(super) fn check_rows_untouched(&self, definition: &Definition, reserved: &Set<Id>) -> Result<()> {
+    pub(super) fn check_rows_untouched(&self, definition: &Definition) -> Result<()> {
         let id_of = |name: &Name| match self.find(name)? {
             Relation::Index(table, _) => Some(table.id),
             other => Some(other.id()),
         };
         let touched: Vec<_> = match definition {
-            _ if reserved.is_empty() => return Ok(()),
+            _ if self.reserved.is_empty() => return Ok(()),
+            Definition::About(About::Change(name, _)) => {
+                return self.object(name).map_or(Ok(()), |it| self.check_not_reserved(it.id));
+            }
+            Definition::CreateTable(table, ..) => {
+                let mut parent = table.partition_of.iter().filter_map(|(parent, _)| id_of(parent));
+                return parent.try_for_each(|id| self.check_not_reserved(id));
+            }
             Definition::Alter {
                 name,
                 alteration: Alteration::Attach(other, _),
@@ -115,18 +128,19 @@ impl Definer<'_> {
         };
         let is_table = |id: &Id| self.before.tables.iter().any(|it| it.id == *id);
         let mut tables = touched.into_iter().filter(is_table).flat_map(|id| self.with_partitions(id));
-        tables.find(|id| reserved.contains(id)).map_or(Ok(()), |id| Err(self.refusal(id)))
+        tables.try_for_each(|id| self.check_not_reserved(id))
     }
 
     /// Comes after the definition.
-    pub(super) fn check_unchanged(&self, reserved: &Set<Id>) -> Result<()> {
+    pub(super) fn check_unchanged(&self) -> Result<()> {
+        let reserved = &self.reserved;
         if reserved.is_empty() {
             return Ok(());
         }
         let earlier = self.runner.connection.context().rights.clone();
         let earlier = earlier.as_deref().unwrap_or(Rights::NONE);
-        let after = host::Map::from_iter(definitions(&self.catalog).filter(|it| reserved.contains(&it.0)));
-        let mut before = definitions(self.before).filter(|it| reserved.contains(&it.0));
+        let after = host::Map::from_iter(definitions(&self.catalog, reserved));
+        let mut before = definitions(self.before, reserved).into_iter();
         let redefined = before.find(|(id, stored)| {
             after.get(id) != Some(stored) || earlier.owner(*id).key() != self.rights.owner(*id).key()
         });

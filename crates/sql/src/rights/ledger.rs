@@ -29,7 +29,6 @@ pub fn ledger_denied() -> SqlError {
 impl Context {
     /// A merchant's triggers run with the platform's rights, so no function may. The rights must have been loaded.
     pub fn may_change_ledger(&self, ledger: Id) -> bool {
-        let is_clients_own = self.running.as_ref().is_none_or(|it| it.calls == 0 || it.is_in_clients_block());
-        is_clients_own && (self.is_platform || self.actor.answers_to(self.rights().owner(ledger).key()))
+        self.is_clients() && (self.is_platform || self.actor.answers_to(self.rights().owner(ledger).key()))
     }
 }

@@ -1,4 +1,4 @@
-//! Who made the tables and functions that belong to the whole database.
+//! Who made the tables, functions and types that belong to the whole database.
 //!
 //! It matters only once a table gets row security. So this is a row of its own, which no query reads, and a role that is
 //! named only here can be dropped.

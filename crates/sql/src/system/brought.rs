@@ -46,7 +46,7 @@ impl Context {
     }
 
     /// Whether the client wrote what is running. A DO is the client's.
-    pub(super) fn is_clients(&self) -> bool {
+    pub(crate) fn is_clients(&self) -> bool {
         !self.is_in_stored_text
             && self.running.as_ref().is_none_or(|it| it.calls == 0 || it.is_in_clients_block())
     }
