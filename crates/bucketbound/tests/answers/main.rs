@@ -27,4 +27,5 @@ mod settings;
 mod volatile;
 mod windows;
 mod wire;
+mod work;
 mod written;

@@ -172,7 +172,10 @@ impl<'a> Binder<'a> {
                 // PostgreSQL may put the argument in the body, and so work it out any number of times.
                 (
                     function.language != Language::PlPgSql
-                        && arguments.iter().any(|it| it.volatility.is_volatile()),
+                        && arguments.iter().any(|it| {
+                            it.volatility.is_volatile()
+                                || it.sql.contains(crate::sqlite::names::STORED_VOLATILE)
+                        }),
                     "a volatile argument of a polymorphic function in SQL",
                 ),
             ])?;

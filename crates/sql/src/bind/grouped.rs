@@ -2,6 +2,7 @@
 //!
 //! SQLite takes them in, but tests one that has a subquery only after it has made every group. And `= ANY ($1)` has one. So a
 //! grouped query's WHERE has a mark, each output that is a key says how it is spelt there, and its reader fills the mark.
+//! So it does with the keys of a few rows that it joins the groups to.
 
 use std::rc::Rc;
 
@@ -83,6 +84,12 @@ impl Binder<'_> {
             let Some(GroupKey { mark, inside, .. }) = field.group_key() else { continue };
             let Some(entry) = self.joins.entries.iter().find(|it| it.sql.contains(&**mark)) else { continue };
             let column = field.value.collated();
+            for (_, _, other) in
+                self.keys_of(entry, &self.joins).into_iter().filter(|(_, key, _)| key.collated() == column)
+            {
+                let keys = self.few_values_of(other).filter(|it| it.len() <= MOST_BYTES);
+                edits.extend(keys.map(|keys| (mark.clone(), format!(" AND {inside} IN {keys}{mark}"))));
+            }
             let starts =
                 [" = ", " < ", " <= ", " > ", " >= ", " IN "].map(|operator| format!("({column}{operator}"));
             for condition in

@@ -150,27 +150,11 @@ impl Binder<'_> {
     /// Under an aggregate or an outer join, SQLite copies all partitions before it joins them. So where an index finds a few
     /// rows of another table, the join's condition also lists their keys, which SQLite takes into each partition.
     fn lookups_by_partners(&self, entry: &Entry) -> Vec<(String, String)> {
-        let is_found = |partner: &&Entry| {
-            partner.sql.starts_with('"')
-                && self.keys_of(partner, &self.joins).iter().any(|(_, key, value)| {
-                    value.direct.is_some()
-                        && self.is_indexed(partner, key)
-                        && !self.is_category_of(partner, key)
-                })
-        };
         let lookup = |(condition, key, other): (&joins::Condition, &Typed, &Typed)| {
-            let mut partners =
-                self.joins.entries.iter().filter(|it| joins::is_of(&other.sql, joins::alias(&it.sql)));
-            let partner = partners.find(is_found).filter(|_| {
-                joins::is_column(other) && self.is_indexed(entry, key) && condition.sql.ends_with("*/")
-            })?;
-            let keys = format!(
-                "SELECT {} FROM {} WHERE {}",
-                other.collated(),
-                partner.sql,
-                self.plain_filters(partner)
-            );
-            Some((condition.sql.clone(), format!("({} AND {} IN ({keys}))", condition.sql, key.collated())))
+            let keys = self.few_values_of(other)?;
+            (self.is_indexed(entry, key) && condition.sql.ends_with("*/")).then(|| {
+                (condition.sql.clone(), format!("({} AND {} IN {keys})", condition.sql, key.collated()))
+            })
         };
         self.keys_of(entry, &self.joins).into_iter().filter_map(lookup).collect()
     }

@@ -186,6 +186,12 @@ impl Binder<'_> {
         }
         let implied = if self.scopes.len() > 2 { self.implied_outside(&from, &filter) } else { None };
         let idle = if order.is_empty() { Vec::new() } else { self.idle_equalities() };
+        if (distinct || order.len() > 1 || group_by.len() > 1)
+            && !self.is_outline
+            && !self.volatility.is_volatile()
+        {
+            self.enlarge_summaries(&mut from);
+        }
         let walked = if order.is_empty() || !group_by.is_empty() || generates { None } else { self.walked() };
         self.joins.is_whole_statement &= !generates;
         self.speed_up_joins(from.iter_mut().chain([&mut filter]).collect())?;

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use super::{
     Binder, Field, SQL_BYTES_PER_STEP, Typed,
     barrier::has_barrier,
-    joins::{Entry, Implied, alias, is_column, is_of, reads_a_row, replace_whole},
+    join,
+    joins::{Condition, Entry, Implied, Joins, alias, aliases, is_column, is_of, reads_a_row, replace_whole},
     volatile::FENCE,
 };
 use crate::{
@@ -44,7 +45,9 @@ impl Binder<'_> {
     /// What must hold of an outer query's row if the FROM and WHERE at hand give any rows for it. It is worth saying if
     /// an index finds those by a constant: SQLite can then begin with them, which it never does with an EXISTS.
     pub(super) fn implied_outside(&self, from: &[String], filter: &str) -> Option<Implied> {
-        let [entry @ Entry { table: Some(_), .. }] = &self.joins.entries[..] else { return None };
+        let [entry @ Entry { table: Some(_), .. }] = &self.joins.entries[..] else {
+            return self.implied_by_join();
+        };
         let mut keys = self.keys_of(entry, &self.joins);
         keys.retain(|(condition, own, _)| is_column(own) && !condition.sql.contains(names::PREFIX));
         let (link, inner, outer) =
@@ -66,6 +69,71 @@ impl Binder<'_> {
             sql: format!("({outer} IN (SELECT {inner} FROM {} WHERE {}))", entry.sql, own.join(" AND ")),
             is_enough: is_all && from == [&*entry.sql] && self.joins.clauses.is_empty(),
         })
+    }
+
+    /// The same for an inner join of tables, of which one condition reads the outer row.
+    fn implied_by_join(&self) -> Option<Implied> {
+        let Joins { entries, conditions, .. } = &self.joins;
+        let is_table = |it: &Entry| it.table.is_some() && it.sql.starts_with('"') && !it.is_nullable;
+        if entries.len() > MOST_CONDITIONS
+            || !entries.iter().all(is_table)
+            || !entries.iter().any(|it| self.is_found(it))
+        {
+            return None;
+        }
+        let is_local =
+            |sql: &str| aliases(sql).iter().all(|name| entries.iter().any(|it| alias(&it.sql) == *name));
+        let (mut own, links): (Vec<_>, Vec<_>) = conditions.iter().partition(|it| is_local(&it.sql));
+        let [Condition { sides: Some(sides), .. }] = links[..] else { return None };
+        let (inner, outer) =
+            if is_local(&sides[0].sql) { (&sides[0], &sides[1]) } else { (&sides[1], &sides[0]) };
+        let may_fail = |it: &Condition| it.sql.contains(names::PREFIX) || it.sql.contains("SELECT ");
+        // Without one of the join's conditions, it would pair every row with every other.
+        if !sides.iter().all(is_column)
+            || !is_local(&inner.sql)
+            || own.iter().any(|it| may_fail(it) && aliases(&it.sql).len() > 1)
+        {
+            return None;
+        }
+        own.retain(|it| !may_fail(it));
+        let (from, filter) =
+            (join(entries.iter().map(|it| &it.sql), ", "), join(own.iter().map(|it| &it.sql), " AND "));
+        Some(Implied {
+            sql: format!(
+                "({} IN (SELECT {} FROM {from} WHERE {filter}))",
+                outer.collated(),
+                inner.collated()
+            ),
+            is_enough: false,
+        })
+    }
+
+    /// Whether it is a table in which an index finds a few rows, by values that cannot fail.
+    fn is_found(&self, entry: &Entry) -> bool {
+        let is_plain = |sql: &&str| {
+            is_of(sql, alias(&entry.sql)) && !sql.contains(names::PREFIX) && !sql.contains("SELECT ")
+        };
+        let filters = Vec::from_iter(self.joins.filters_of(entry).filter(is_plain));
+        let is_given = |key: &Typed| {
+            let starts = [format!("({} = ", key.collated()), format!("(({} IN (", key.collated())];
+            filters.iter().any(|sql| {
+                starts.iter().any(|start| sql.strip_prefix(start).is_some_and(|rest| !reads_a_row(rest)))
+            })
+        };
+        entry.sql.starts_with('"')
+            && !filters.is_empty()
+            && self
+                .indexes_of(entry)
+                .iter()
+                .any(|(_, keys)| is_given(&keys[0]) && !self.is_category_of(entry, &keys[0]))
+    }
+
+    /// A subquery of all that a column can be in the result, if it is of such a table.
+    pub(super) fn few_values_of(&self, column: &Typed) -> Option<String> {
+        let mut entries =
+            self.joins.entries.iter().filter(|it| is_column(column) && is_of(&column.sql, alias(&it.sql)));
+        let entry = entries.find(|it| self.is_found(it))?;
+        Some(format!("(SELECT {} FROM {} WHERE {})", column.collated(), entry.sql, self.plain_filters(entry)))
     }
 
     /// SQLite looks at the end of an index for one `min` or `max`, but scans for two. So each becomes a subquery.

@@ -5,9 +5,10 @@ use values::Result;
 
 use super::{
     Binder, Field, Place, Typed, barrier,
-    joins::{Entry, alias, replace_whole},
+    joins::{Entry, alias, is_of, replace_whole},
     order::{SortKey, order_clause},
     query::Query,
+    scope::Kind,
     volatile::{FENCE, conjuncts},
 };
 use crate::{catalog::Table, sqlite::draft, syntax::unparenthesized};
@@ -54,6 +55,30 @@ impl<'a> Binder<'a> {
             }
         }
         Ok(columns)
+    }
+
+    /// SQLite takes a subquery that groups to have 100 rows. To spare a part of a sort, it would scan those for each row that
+    /// it left joins them to, and build no index. So they are joined to one row, which it takes for 625.
+    pub(super) fn enlarge_summaries(&mut self, from: &mut [String]) {
+        let relations = self.scopes.last().into_iter().flat_map(|scope| &scope.names.relations);
+        let merged =
+            Vec::from_iter(relations.filter(|it| it.kind == Kind::Merged).filter_map(|it| it.fields.first()));
+        for entry in self
+            .joins
+            .entries
+            .iter_mut()
+            .filter(|it| it.table.is_none() && it.is_nullable && it.sql.starts_with('('))
+        {
+            let own = alias(&entry.sql);
+            if entry.sql.contains(" GROUP BY ") && merged.iter().any(|field| is_of(&field.value.sql, own)) {
+                let larger = format!(
+                    "(SELECT {own}.* FROM json_each('[0]') CROSS JOIN json_each('[0]') CROSS JOIN {}) {own}",
+                    entry.sql
+                );
+                from.iter_mut().for_each(|text| *text = replace_whole(text, &entry.sql, &larger));
+                entry.sql = larger;
+            }
+        }
     }
 
     /// SQLite merges the rows of partitions in order only if the keys are among the outputs.

@@ -58,6 +58,9 @@ fn a_join_to_computed_rows_is_not_quadratic() {
             "SELECT count(p.sum) FROM customers c LEFT JOIN (SELECT at::date AS key, sum(cents) FROM payments GROUP BY 1) p ON p.key = c.joined",
             "WITH p AS (SELECT coalesce(customer_id, 0) AS id, count(*) FROM payments GROUP BY 1) SELECT sum(count) FROM customers LEFT JOIN p USING (id)",
             "SELECT count(*) FROM (SELECT DISTINCT id + 1 AS id FROM payments) p JOIN customers USING (id) JOIN (SELECT DISTINCT id - 1 AS id FROM payments) q USING (id)",
+            "SELECT count(*) FROM (SELECT DISTINCT id, customer_id FROM customers LEFT JOIN balances ON customer_id = id) s",
+            "SELECT id, customer_id FROM customers LEFT JOIN balances ON customer_id = id ORDER BY 1, 2",
+            "SELECT id, count(*) FROM customers LEFT JOIN balances ON customer_id = id GROUP BY id, customer_id",
             "SELECT count(u) FROM customers c LEFT JOIN (SELECT id + 1 AS u FROM payments UNION SELECT 0) p ON u = c.id",
         ],
     );
@@ -121,12 +124,20 @@ fn a_grouped_view_makes_only_the_groups_that_are_asked_for() {
         &loaded(BILLING),
         &[
             "SELECT * FROM balances WHERE customer_id = ANY ('{7,8}')",
+            "SELECT * FROM customers JOIN debtors ON customer_id = id WHERE email = 'c7'",
+            "SELECT * FROM customers LEFT JOIN balances ON customer_id = id WHERE id IN (7, 8)",
             "SELECT * FROM debtors WHERE customer_id = ANY ('{7,8}')",
             "SELECT * FROM balances WHERE customer_id = (SELECT id FROM customers WHERE email = 'c7')",
             "SELECT * FROM balances WHERE customer_id IN (SELECT id FROM customers WHERE email = 'c7')",
             "SELECT * FROM customers LEFT JOIN balances ON customer_id = id AND customer_id = ANY ('{7}') WHERE id = 7",
         ],
     );
+}
+
+#[test]
+fn exists_over_a_join_begins_with_the_rows_that_an_index_finds() {
+    let text = "SELECT id FROM customers c WHERE EXISTS (SELECT FROM payments p JOIN payments q ON q.invoice_id = p.id WHERE p.customer_id = c.id AND q.id = 7)";
+    assert_within(LOOKUP, &loaded(BILLING), &[text]);
 }
 
 #[test]

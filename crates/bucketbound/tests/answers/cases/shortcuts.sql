@@ -44,6 +44,19 @@ SELECT * FROM (SELECT c_id FROM b EXCEPT SELECT 8) s WHERE c_id = ANY ('{6,7,8,4
 SELECT * FROM (SELECT DISTINCT ON (sum) c_id, sum FROM b ORDER BY sum, c_id) s WHERE c_id = ANY ('{6,7,8,44}') ORDER BY 1
 SELECT * FROM c LEFT JOIN b ON c_id = id WHERE c_id = ANY ('{6,7,8,44}') ORDER BY 1
 SELECT * FROM c FULL JOIN b ON c_id = id + 3 WHERE c_id = ANY ('{6,7,8,44}') ORDER BY 1
+SELECT id, sum FROM c LEFT JOIN b ON c_id = id WHERE id IN (7, 9) ORDER BY 1
+SELECT id, sum FROM c LEFT JOIN b ON c_id = id AND id = 7 ORDER BY 1
+SELECT id, c_id FROM b LEFT JOIN c ON c_id = id AND email = 'c7' ORDER BY 2
+SELECT id, c_id FROM c FULL JOIN b ON c_id = id AND email = 'c7' ORDER BY 1, 2
+SELECT d.id, sum FROM c d LEFT JOIN c ON c.id = d.id AND c.email = 'c7' LEFT JOIN b ON c_id = c.id ORDER BY 1
+SELECT id FROM c WHERE EXISTS (SELECT FROM p JOIN p q ON q.id = p.id + 1 WHERE p.c_id = c.id AND q.id IN (4, 10, 57)) ORDER BY 1
+SELECT id FROM c WHERE EXISTS (SELECT FROM p JOIN p q ON q.run_at = p.id WHERE p.c_id = c.id AND q.id IN (1, 2, 9) AND upper(q.status) = 'NEW') ORDER BY 1
+SELECT id FROM c WHERE EXISTS (SELECT FROM p LEFT JOIN p q ON q.run_at = p.id AND q.id = 1 WHERE p.c_id = c.id) ORDER BY 1
+SELECT id FROM c WHERE NOT EXISTS (SELECT FROM p, p q WHERE q.run_at = p.id AND q.id = 1 AND p.c_id = c.id) ORDER BY 1
+SELECT id FROM c WHERE EXISTS (SELECT count(*) FROM p, p q WHERE q.run_at = p.id AND q.id = 1 AND p.c_id = c.id) ORDER BY 1
+SELECT DISTINCT id / 9, c_id / 9, k FROM c LEFT JOIN b ON c_id = id LEFT JOIN (SELECT max(cents) * 3 AS k FROM p GROUP BY id % 9) s ON k = rate ORDER BY 1, 3 DESC, 2
+SELECT id / 20, k, count(*) FROM c LEFT JOIN (SELECT DISTINCT cents * 3 AS k FROM p) s ON k = rate GROUP BY 1, 2 ORDER BY 1, k
+SELECT id FROM c LEFT JOIN (SELECT DISTINCT cents * 3 AS k FROM p) s ON k = rate ORDER BY id / 30, k, id
 WITH s AS (SELECT * FROM b) SELECT * FROM s, (SELECT count(*) FROM s) t WHERE c_id = ANY ('{7}')
 SELECT id, sum FROM c LEFT JOIN b ON c_id = id AND c_id = ANY ('{7}') ORDER BY 1
 SELECT id FROM p ORDER BY priority, run_at, id LIMIT 5 OFFSET 1660
