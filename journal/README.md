@@ -202,7 +202,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 
 | Area | Entry | Status |
 |---|---|---|
-| committing | [An UPDATE without RETURNING puts no ids in order](bug-a-blind-update-puts-no-ids-in-order.md) | open |
 | committing | [A claim through a join conflicted, and other claims stored wrong bills](bug-a-claim-through-a-join-conflicts.md) | open |
 | committing | [A payment was refused for 20 s beside large transactions](bug-a-payment-kept-depending-on-aborted-ones.md) | open |
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
@@ -227,7 +226,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [An advisory key cannot be taken in both ways](bug-an-advisory-key-is-taken-in-two-ways.md) | open |
 | sessions | [Debezium's incremental snapshot skipped a busy table](bug-debezium-skipped-a-busy-table.md) | open |
 | sessions | [Debezium's incremental snapshot ends with its connection](bug-debeziums-snapshot-ends-with-its-connection.md) | open |
-| sessions | [`RETURNING` takes no lock before a COMMIT that is never reached](bug-returning-takes-no-lock-before-an-unreached-commit.md) | open |
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
 | testing | [Finds of the last check that were not traced](bug-untraced-finds-of-the-last-check.md) | open |
@@ -236,6 +234,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 
 | Area | Entry | Status |
 |---|---|---|
+| committing | [An UPDATE without RETURNING puts no ids in order](bug-a-blind-update-puts-no-ids-in-order.md) | fixed |
 | committing | [A claim still missed free rows at COMMIT](bug-a-claim-can-still-miss-free-rows.md) | fixed |
 | committing | [A voter that had lost the bucket stalled bystanders twice](bug-a-cut-off-voter-was-waited-for-twice.md) | fixed |
 | committing | [Clients that waited for a damaged decision heard only "run it again"](bug-a-damaged-decision-is-not-named.md) | fixed |
@@ -499,6 +498,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [Two new columns drew from one sequence in the wrong order](bug-new-columns-drew-one-after-another.md) | fixed |
 | sql | [The new rows of two transactions shared a lock](bug-new-rows-shared-a-lock.md) | fixed |
 | sql | [A transaction that made a sequence and drew from it conflicted with every other definition](bug-new-sequence-conflicts-with-any-definition.md) | fixed |
+| sql | [The new tables of two transactions shared locks](bug-new-tables-shared-locks.md) | fixed |
 | sql | [Definitions on partitions passed that PostgreSQL refuses](bug-only-reached-the-partitions.md) | fixed |
 | sql | [Our own dumps did not restore](bug-our-own-dumps-did-not-restore.md) | fixed |
 | sql | [A sequence gave a value twice after a payment aborted](bug-overlay-outlives-its-era.md) | fixed |
@@ -580,6 +580,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [`RESET ROLE` came too late for a deferred trigger](bug-reset-role-came-too-late-for-a-deferred-trigger.md) | fixed |
 | sessions | [RETURNING locks nothing before an advisory lock in a first query](bug-returning-in-a-first-query-locks-nothing.md) | fixed |
 | sessions | [RETURNING locked nothing in a pipeline after an unnamed COMMIT](bug-returning-locked-nothing-after-an-unnamed-commit.md) | fixed |
+| sessions | [`RETURNING` takes no lock before a COMMIT that is never reached](bug-returning-takes-no-lock-before-an-unreached-commit.md) | fixed |
 | sessions | [`RETURNING` took no lock after COMMIT AND CHAIN](bug-returning-took-no-lock-after-a-chain.md) | fixed |
 | sessions | [ROLLBACK TO dropped writes from before its savepoint](bug-rollback-to-dropped-earlier-writes.md) | fixed |
 | sessions | [The end of a session dropped a lasting schema](bug-session-drops-another-schema.md) | fixed |

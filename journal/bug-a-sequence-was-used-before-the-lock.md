@@ -17,6 +17,6 @@ The first version stopped checking a step's snapshot once it had run to its end,
 
 **Cost.** No round trip is added unless the snapshot has to move. A lock is held for one more round trip between nodes, or for one to the bucket when the reservation needs that.
 
-An UPDATE without `RETURNING` keeps no other such writer waiting, so it [puts no ids in order](bug-a-blind-update-puts-no-ids-in-order.md).
+An UPDATE without `RETURNING` keeps no other such writer waiting, and [needed a fix of its own](bug-a-blind-update-puts-no-ids-in-order.md).
 
 The tests are in `sim/tests/locked_code/sequences.rs`.

@@ -6,6 +6,6 @@ An independent test of transactions, run by a model, began a chained transaction
 
 **Cause.** The pipeline seemed to have arrived whole. By reading, `find_last_end` takes a Bind of the unnamed statement for the one that last had that name, which was the COMMIT.
 
-**Fix.** A transaction that only seemed whole [runs again with locks](bug-returning-takes-no-lock-before-an-unreached-commit.md), with the exceptions that are listed there.
+**Fix.** A transaction that only seemed whole [runs again with locks](bug-returning-takes-no-lock-before-an-unreached-commit.md), or fails if it cannot.
 
 The test is `returning_locks_its_row_in_a_pipeline_that_only_seems_whole`.

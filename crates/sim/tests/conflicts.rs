@@ -235,20 +235,25 @@ fn every_reply_is_revised() {
 #[test]
 #[should_panic(expected = "another transaction changed")]
 fn known_bug_a_whole_transaction_conflicts_after_64_mib_of_replies() {
-    holds(1, |cluster| {
-        Box::pin(async move {
-            set_up(cluster, Duration::ZERO).await;
-            let rows = "SELECT repeat('x', 1048576) FROM generate_series(1, 65)";
-            let request = whole(&[WRITE, rows, STEP]);
-            let pipeline = Vec::from_iter(request.split("; ").map(Statement::new));
-            let mut client = log_in(cluster, "postgres").await;
-            let send = async {
-                client.send(Style::Pipeline, &pipeline).await.unwrap_or_else(|failure| panic!("{failure}"));
-            };
-            beside_writer(cluster, send).await;
-            Ok(())
-        })
-    });
+    holds(1, |cluster| Box::pin(commit_after_64_mib_of_replies(cluster, "SELECT n FROM d0.public.t")));
+}
+
+#[test]
+fn returning_locks_its_row_before_64_mib_of_replies_leave() {
+    holds(1, |cluster| Box::pin(commit_after_64_mib_of_replies(cluster, WRITE)));
+}
+
+async fn commit_after_64_mib_of_replies(cluster: &Cluster, first: &str) -> Result<(), Halt> {
+    set_up(cluster, Duration::ZERO).await;
+    let rows = "SELECT repeat('x', 1048576) FROM generate_series(1, 65)";
+    let request = whole(&[first, rows, STEP]);
+    let pipeline = Vec::from_iter(request.split("; ").map(Statement::new));
+    let mut client = log_in(cluster, "postgres").await;
+    let send = async {
+        client.send(Style::Pipeline, &pipeline).await.unwrap_or_else(|failure| panic!("{failure}"));
+    };
+    beside_writer(cluster, send).await;
+    Ok(())
 }
 
 /// A `setval` must not be done twice, and its argument has changed by the commit.

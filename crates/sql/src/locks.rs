@@ -2,8 +2,10 @@
 //! answer. Its caller keeps the locks, and runs the statement again if it had to wait.
 
 mod definitions;
+mod draws;
 mod findings;
 mod footprint;
+mod list;
 mod notes;
 mod prelude;
 mod replay;
@@ -41,6 +43,7 @@ pub enum Mode {
     ShareUpdateExclusive,
     /// On a row, FOR SHARE.
     Share,
+    /// On a row, it is for a change that a draw from a sequence has followed.
     ShareRowExclusive,
     /// On a row, FOR NO KEY UPDATE.
     Exclusive,
@@ -51,6 +54,9 @@ pub enum Mode {
 }
 
 impl Mode {
+    /// What a step takes on the rows that it has changed, before it draws from a sequence.
+    pub const BEFORE_DRAW: Self = Self::ShareRowExclusive;
+
     /// For each strength of a locking clause, from the weakest.
     pub(crate) const ON_ROWS: [Self; 4] =
         [Self::AccessShare, Self::Share, Self::Exclusive, Self::AccessExclusive];

@@ -304,6 +304,10 @@ impl<'a> Transaction<'a> {
             return self.change_locks(statement);
         } else if *statement.template == *crate::leftovers::TEMPLATE {
             return crate::Leftovers::answer(self.connection);
+        } else if statement.only_locks_changes() {
+            self.connection.context().locks.lock_changes();
+            // It tells nothing of the data, like any count but zero.
+            return Ok(Answer::counted(Command::Update, 1));
         }
         let cached = self.plan(statement)?;
         let plan = &cached.plan;

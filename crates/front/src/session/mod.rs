@@ -388,13 +388,14 @@ impl<'a, B: Backend> Session<'a, B> {
     /// Handles whole messages until there are replies to send, and returns how many bytes it took.
     async fn feed(&mut self, input: &[u8]) -> usize {
         (self.position.next, self.waited, self.spent) = (0, false, 0);
-        let mut last_end = None;
+        let (mut last_end, mut must_lock) = (None, false);
         loop {
             self.memory.scanned_bytes = 0;
             if self.has_overrun_its_turn() {
                 Box::pin(self.end_turn()).await;
             }
             let handled = match Frame::first(&input[self.position.next..]) {
+                _ if std::mem::take(&mut must_lock) => self.run_again_with_locks().boxed().await,
                 _ if self.outflow.is_some() => Box::pin(self.continue_outflow()).await,
                 Some(frame) => {
                     if !matches!(frame.tag, b'B' | b'D' | b'E') {
@@ -415,7 +416,7 @@ impl<'a, B: Backend> Session<'a, B> {
                         None => self.handle(frame, Frame::first(&input[self.position.next..])).await,
                     }
                 }
-                None if self.must_run_again_with_locks() => self.run_again_with_locks().boxed().await,
+                None if self.owes_locks() => self.run_again_with_locks().boxed().await,
                 None if self.pending.is_empty() => return self.position.next,
                 None => {
                     self.end_checkpoint();
@@ -433,7 +434,10 @@ impl<'a, B: Backend> Session<'a, B> {
                 || self.replies.size_in_bytes() > SEND_BYTES && self.position.presumed == Presumed::Nothing;
             if self.closed.is_some() || worth_sending && self.pending.is_empty() && !self.holds_replies_back()
             {
-                return self.position.next;
+                must_lock = self.closed.is_none() && self.owes_locks();
+                if !must_lock {
+                    return self.position.next;
+                }
             }
         }
     }
@@ -609,10 +613,18 @@ impl<'a, B: Backend> Session<'a, B> {
             self.block.status = Status::Open;
         }
         // Only a statement's own error would come again, and only a savepoint lets its transaction go on.
+        let mut lacks_locks = false;
+        if let Some(savepoint) = &self.block.savepoint {
+            self.owe_no_locks_since(savepoint.number);
+            lacks_locks = concerns_them_all(&error) && self.owes_locks();
+        }
         if concerns_them_all(&error) || self.block.savepoint.is_none() {
             self.end_checkpoint();
         }
         self.abort(error);
+        if lacks_locks && self.block.savepoint.is_some() {
+            self.fail_for_want_of_locks();
+        }
         match self.position.origin {
             Origin::Query | Origin::Sync => self.ready(),
             Origin::Extended => self.skipping = true,

@@ -8,6 +8,7 @@
 //! other end of its transaction, and when replies leave. It is spent by whatever would be done twice, such as a signal.
 //!
 //! It also goes back if a transaction only [seemed whole](super::lookahead), to lock the rows that its client is to hear of.
+//! One that cannot go back fails, beyond the reach of ROLLBACK TO.
 
 use std::time::Duration;
 
@@ -15,12 +16,17 @@ use host::Instant;
 use values::{Result, SqlError};
 
 use super::{
-    Position, SEND_BYTES, Session, advisory::Locks, oids::Origins, pending::sets_sequence, portal::Portals,
-    revision::Revisions, transaction::Block,
+    Origin, Position, SEND_BYTES, Session,
+    advisory::Locks,
+    oids::Origins,
+    pending::sets_sequence,
+    portal::Portals,
+    revision::Revisions,
+    transaction::{Block, Status},
 };
 use crate::{
-    Backend, Routed,
-    backend::is_conflict,
+    Backend, Routed, Transaction,
+    backend::{is_conflict, run_it_again},
     settings::{Scoped, Values},
 };
 
@@ -57,8 +63,8 @@ struct Runs {
     /// Another run would have to set the same value, which is unlikely after a conflict.
     has_set_sequence: bool,
     is_spent: bool,
-    /// A step may have returned rows that it changed and did not lock.
-    owes_locks: bool,
+    /// If a step may have returned rows that it changed and did not lock, how many savepoints came before the first.
+    owes_locks: Option<u32>,
     /// Its end has turned out not to be reached.
     stays_open: bool,
 }
@@ -147,7 +153,8 @@ impl<B: Backend> Session<'_, B> {
         let whole = self.checkpoint.as_mut().filter(|it| seems_whole && !it.runs.stays_open);
         statements.iter_mut().for_each(|routed| routed.terms.locks_changes = whole.is_none());
         if let Some(Checkpoint { runs, .. }) = whole {
-            runs.owes_locks = runs.owes_locks || statements.iter().any(may_return_changed_rows);
+            let first = || statements.iter().find(|it| may_return_changed_rows(it));
+            runs.owes_locks = runs.owes_locks.or_else(|| Some(first()?.statement.savepoint));
         }
     }
 
@@ -155,28 +162,50 @@ impl<B: Backend> Session<'_, B> {
         self.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.runs.stays_open = true);
     }
 
-    /// Whether a transaction that is about to wait for its client lacks locks, and can run again to take them.
-    pub(super) fn must_run_again_with_locks(&self) -> bool {
-        let can_mend = |runs: &Runs| runs.owes_locks && !runs.is_spent && !runs.has_set_sequence;
-        self.checkpoint.as_ref().is_some_and(|it| can_mend(&it.runs))
-            && self.block.interactive.is_some()
+    /// What has run since the savepoint of this number is undone, or can only be.
+    pub(super) fn owe_no_locks_since(&mut self, savepoint: u32) {
+        if let Some(Checkpoint { runs, .. }) = &mut self.checkpoint {
+            runs.owes_locks.take_if(|first| *first >= savepoint);
+        }
+    }
+
+    /// Whether its replies must not leave yet, since the transaction is open and lacks locks.
+    pub(super) fn owes_locks(&self) -> bool {
+        self.checkpoint.as_ref().is_some_and(|it| it.runs.owes_locks.is_some())
             && self.block.has_written
-            && self.copying.is_none()
+            && self.block.interactive.as_ref().is_some_and(Transaction::holds_locks)
     }
 
     pub(super) async fn run_again_with_locks(&mut self) -> Result<()> {
         self.run_pending_in_passing().await?;
-        if self.must_run_again_with_locks()
-            && let Some(Checkpoint { runs, locks, .. }) = &mut self.checkpoint
-        {
-            (runs.owes_locks, runs.stays_open) = (false, true);
-            if self.locks.go_back_to(locks) {
-                self.go_back();
-                // To keep them while it waits for a row would take its locks out of order.
-                self.forget_unused_holds();
-            }
+        let owes_locks = self.owes_locks();
+        let Some(Checkpoint { runs, locks, .. }) = self.checkpoint.as_mut().filter(|_| owes_locks) else {
+            return Ok(());
+        };
+        if !runs.is_spent && self.locks.go_back_to(locks) {
+            runs.stays_open = true;
+            self.go_back();
+            // To keep them while it waits for a row would take its locks out of order.
+            self.forget_unused_holds();
+            return Ok(());
         }
-        Ok(())
+        self.end_checkpoint();
+        if matches!(self.block.status, Status::Failed(_)) {
+            self.fail_for_want_of_locks();
+            return Ok(());
+        }
+        self.block.savepoint = None;
+        if self.position.origin != Origin::Extended && self.copying.is_none() && self.outflow.is_none() {
+            self.replies.retract_ready();
+        }
+        Err(lacks_locks())
+    }
+
+    /// For a block whose client has been given an error already, and might go on with ROLLBACK TO.
+    pub(super) fn fail_for_want_of_locks(&mut self) {
+        self.block.savepoint = None;
+        self.abort(lacks_locks());
+        self.block.status = Status::Failed(Some(lacks_locks()));
     }
 
     /// Before the session itself does something that must not be done twice.
@@ -207,8 +236,8 @@ impl<B: Backend> Session<'_, B> {
 
     fn go_back(&mut self) {
         let checkpoint = self.checkpoint.as_mut().expect("the session has a checkpoint");
+        (checkpoint.revisions, checkpoint.runs.owes_locks) = (None, None);
         let runs = &checkpoint.runs;
-        checkpoint.revisions = None;
         self.replies.split_off(checkpoint.replies.0);
         self.statements.go_back_to_checkpoint();
         (self.position, self.opens_block) = (checkpoint.position, checkpoint.opens_block);
@@ -218,6 +247,10 @@ impl<B: Backend> Session<'_, B> {
         (self.drew, self.origins) = (checkpoint.drew.clone(), checkpoint.origins.clone());
         (self.copying, self.outflow, self.skipping) = (None, None, false);
     }
+}
+
+fn lacks_locks() -> SqlError {
+    run_it_again("it stayed open, and could not run again to lock the rows that it had returned")
 }
 
 /// By its own `RETURNING`, or by that of stored code.

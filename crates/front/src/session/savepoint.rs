@@ -7,7 +7,7 @@
 use std::sync::{Arc, OnceLock};
 
 use sql::scan::Modes;
-use values::{Result, fail};
+use values::{Result, SqlState, fail};
 
 use super::{Session, pending::Reply, portal::PortalId, transaction::Status};
 use crate::{
@@ -33,7 +33,7 @@ pub struct Savepoint {
     /// The backend's, once a statement has run under it.
     mark: OnceLock<u32>,
     /// Counts from 1 through its transaction.
-    number: u32,
+    pub number: u32,
     depth: usize,
     _weight: Weight,
     outer: Option<Arc<Savepoint>>,
@@ -153,6 +153,11 @@ impl<B: Backend> Session<'_, B> {
 
     pub(super) async fn roll_back_to(&mut self, name: &str) -> Result<()> {
         self.check_in_block("ROLLBACK TO SAVEPOINT")?;
+        if let Status::Failed(Some(error)) = &self.block.status
+            && error.state == SqlState::RETRY
+        {
+            return Err(error.clone());
+        }
         let savepoint = self.find_savepoint(name)?;
         if self.may_run_ahead_to(&savepoint) {
             self.pending.rollbacks_to(savepoint.number).into_iter().try_for_each(|it| {
@@ -168,6 +173,7 @@ impl<B: Backend> Session<'_, B> {
         self.block.changes.truncate(savepoint.changes);
         self.block.changes_roles = savepoint.had_changed_roles;
         self.restore(&savepoint);
+        self.owe_no_locks_since(savepoint.number);
         (self.block.status, self.block.savepoint) = (Status::Open, Some(savepoint));
         Ok(())
     }

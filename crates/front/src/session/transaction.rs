@@ -47,7 +47,7 @@ pub enum Status {
     Idle,
     Open,
     /// After an unknown outcome it keeps that error, to say it again: "aborted" and "ROLLBACK"
-    /// would claim that nothing was committed.
+    /// would claim that nothing was committed. It also keeps a 40001 that its client has yet to hear.
     Failed(Option<SqlError>),
 }
 

@@ -132,6 +132,13 @@ impl Replies {
         self.put(&[b'Z', 0, 0, 0, 5, status]);
     }
 
+    /// Takes back the last message, which [`Self::ready`] has written.
+    pub fn retract_ready(&mut self) {
+        if let [before @ .., b'Z', 0, 0, 0, 5, _] = &self.bytes[..] {
+            self.bytes.truncate(before.len());
+        }
+    }
+
     pub fn command_complete(&mut self, tag: impl Display) {
         self.message(b'C', |body| write!(body, "{tag}\0").expect("a vector takes any bytes"));
     }

@@ -10,6 +10,7 @@
 //! Even a transaction that ends in ROLLBACK must not read half a payment. Before its answers
 //! reveal a second shard, it takes a joint snapshot of all that it has seen, and compares again.
 
+mod draws;
 mod floor;
 mod following;
 mod listing;
@@ -252,6 +253,9 @@ impl Interactive {
                     if let Err(refusal) = Box::pin(self.snapshot_jointly(index, &[], cancel)).await {
                         return Err(self.fail(index, refusal));
                     }
+                }
+                Err(Refusal::Short(_, shortage)) if shortage.draws() && self.has_changes_beside(index) => {
+                    Box::pin(self.lock_changes_beside(index, cancel)).await?
                 }
                 Err(Refusal::Short(at, shortage)) if at < statements.len() => {
                     match Box::pin(self.reserve(index, &shortage, &mut statements, at, cancel)).await {

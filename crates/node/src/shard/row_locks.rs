@@ -11,6 +11,9 @@
 //!
 //! For the same reason, a row *lingers* with a transaction whose handler has undone the block that locked it. Anybody may lock
 //! it, but whoever changes it waits for a while, and then goes on without an error.
+//!
+//! Those who have changed a row side by side take it [alone](Mode::BEFORE_DRAW) to draw from a sequence. Such a row is seldom
+//! free, so its waiters keep their places: newcomers who passed them would starve whoever wants to lock it.
 
 use std::{
     collections::BTreeSet,
@@ -61,13 +64,25 @@ struct Entry {
     /// It is for SKIP LOCKED.
     skips: bool,
     is_given_back: bool,
+    /// Nobody passes it while it waits for a row.
+    keeps_place: bool,
 }
 
 impl Entry {
     fn new(by: Claimant, &Wanted { table, mode, if_locked, .. }: &Wanted, step: usize) -> Self {
         let skips = if_locked == IfLocked::Skip;
         let table = Some(table);
-        Self { by, mode, table, step, waiter: None, in_the_way_since: None, skips, is_given_back: false }
+        Self {
+            by,
+            mode,
+            table,
+            step,
+            waiter: None,
+            in_the_way_since: None,
+            skips,
+            is_given_back: false,
+            keeps_place: false,
+        }
     }
 
     fn lingers(&self) -> bool {
@@ -96,11 +111,15 @@ fn obstacles<'q>(
             && match other.waiter {
                 None if other.lingers() => mode.is_blind(),
                 None if other.is_given_back => skips,
+                // Their commits wait for it instead. One that has waited has a pass.
+                None if is_row && mode == Mode::BEFORE_DRAW && other.mode.is_blind() => {
+                    other.by.node.is_none()
+                }
                 // Those who have all changed a row unseen would wait for each other, where PostgreSQL has them take turns.
                 None => !(is_row && other.mode.is_blind() && has(Mode::is_blind)),
                 // As in PostgreSQL, whoever gets on with a row's holders passes those who wait for it, and so does whoever
                 // they may be waiting for at a table.
-                Some(_) => at < place && !is_row && !has(|_| true),
+                Some(_) => at < place && (!is_row || other.keeps_place) && !has(|_| true),
             }
     };
     (0..queue.len()).filter(is_obstacle)
@@ -282,7 +301,16 @@ impl RowLocks {
 }
 
 fn is_held(queue: &[Entry], by: Claimant, mode: Mode) -> bool {
-    queue.iter().any(|it| it.is_held_by(by) && it.mode == mode)
+    let has = |mode| queue.iter().any(|it| it.is_held_by(by) && it.mode == mode);
+    let others = || queue.iter().filter(|it| it.by.transaction != by.transaction && it.is_held_by(it.by));
+    match mode {
+        // One that shared the row has since drawn a value, and must commit first.
+        _ if mode.is_blind() => has(mode) && !others().any(|it| it.mode == Mode::BEFORE_DRAW),
+        Mode::BEFORE_DRAW if has(Mode::Exclusive) || has(Mode::AccessExclusive) => {
+            has(mode) || !others().any(|it| it.mode.is_blind())
+        }
+        _ => has(mode),
+    }
 }
 
 impl Holder {
@@ -296,6 +324,9 @@ impl Holder {
         let waiter = obstacles(queue, queue.len(), &entry, target).next().map(|_| Arc::new(Notify::new()));
         *waits += u64::from(waiter.is_some());
         queue.push(Entry { waiter: waiter.clone(), ..entry });
+        if queue.iter().any(|it| it.mode == Mode::BEFORE_DRAW) {
+            queue.iter_mut().for_each(|it| it.keeps_place = true);
+        }
         holders.entry(self.transaction).or_default().1.push((target, step));
         waiter.map_or(Asked::Granted, Asked::Queued)
     }
@@ -313,6 +344,7 @@ impl Holder {
                 in_the_way_since: None,
                 skips,
                 is_given_back,
+                keeps_place: false,
             });
             holders.entry(self.transaction).or_default().1.push((target, step));
         }

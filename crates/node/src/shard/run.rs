@@ -117,6 +117,12 @@ impl Ran {
             .is_some_and(|it| it.statement.is_none() && it.wanted.is_lock() && !it.has_handlers)
     }
 
+    /// Whether another that has committed since may have later values of a sequence than its steps, here or elsewhere.
+    fn may_have_drawn_too_early(&self, part: &Part) -> bool {
+        self.footprint.has_overtaken_draws()
+            || part.earlier.iter().any(|it| it.statement.only_locks_changes())
+    }
+
     /// Readies for the session the effects of a failed statement or of COMMIT. Only a step has more use for their locks.
     fn report_effects(&mut self, part: &Part, goal: Goal) {
         if let Some(effects) = self.unanswered.as_mut().and_then(|it| it.effects.take()) {
@@ -442,10 +448,16 @@ impl Runner {
             }
             Ok(mut ran) => {
                 effort.passing.iter().for_each(|passing| passing.secure(shard, &ran.footprint));
+                let has_lost_locks = || {
+                    part.course.stops_writers
+                        && shard.row_locks_of(part).is_none_or(|holder| holder.count() == 0)
+                };
+                if goal == Goal::Commit && has_lost_locks() && ran.may_have_drawn_too_early(part) {
+                    return Err(Cause::Conflict.into());
+                }
                 if let Some(first) = ran.first_lock.take_if(|_| !part.keeps_locks(goal)) {
-                    // It has lost what it held here. To wait for that again would be out of its order, and could deadlock.
-                    let holds_nothing = || shard.row_locks_of(part).is_none_or(|holder| holder.count() == 0);
-                    if first.statement.is_none() && part.course.stops_writers && holds_nothing() {
+                    // To wait for them again would be out of its order, and could deadlock.
+                    if first.statement.is_none() && has_lost_locks() {
                         return Err(Cause::Conflict.into());
                     }
                     let passing =

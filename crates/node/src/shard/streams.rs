@@ -78,7 +78,7 @@ struct Stream {
 enum Produced {
     /// With what its sorts have written so far.
     Window(Answer, u64),
-    End(Result<Run, Stop>),
+    End(Box<Result<Run, Stop>>),
 }
 
 struct Producer {
@@ -130,7 +130,7 @@ impl Streams {
         };
         loop {
             match stream.producer.produced.recv_timeout(POLL_EVERY) {
-                Ok(Produced::End(run)) => return run,
+                Ok(Produced::End(run)) => return *run,
                 Ok(Produced::Window(answer, disk_bytes)) => {
                     stream.disk_bytes = disk_bytes;
                     self.make_room_on_disk(&stream, shared.pages.room_for_waiting_sorts());
@@ -262,10 +262,12 @@ impl Producer {
             let written = || Spill::disk_bytes_left().map_or(0, |left| disk_bytes - left);
             let taker = |answer| give(Produced::Window(answer, written())) && ordered.recv() == Ok(true);
             let sorting_on_disk = shared.pages.spill(&image, disk_bytes, |_, _| None);
-            give(Produced::End(match sorting_on_disk.during(|| sql::window::handing_over(&taker, run)) {
-                Ok((run, _)) => run,
-                Err(error) => Err(Stop::OverLimit(sql::cannot_sort(&error).into())),
-            }));
+            give(Produced::End(Box::new(
+                match sorting_on_disk.during(|| sql::window::handing_over(&taker, run)) {
+                    Ok((run, _)) => run,
+                    Err(error) => Err(Stop::OverLimit(sql::cannot_sort(&error).into())),
+                },
+            )));
         };
         #[allow(clippy::disallowed_methods, reason = "it runs only while its caller waits")]
         let thread =

@@ -4,6 +4,8 @@ mod claims;
 mod cycles;
 mod failed_commits;
 mod leavers;
+mod ledgers;
+mod new_tables;
 mod sequences;
 mod slow_writers;
 

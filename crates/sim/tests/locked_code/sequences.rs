@@ -143,20 +143,6 @@ fn setval_answers_what_it_has_set() {
 }
 
 #[test]
-#[should_panic(expected = "the last entry has an old balance")]
-fn known_bug_an_update_without_returning_puts_no_ids_in_order() {
-    on_three_nodes(async |cluster| {
-        let (mut first, mut second) = two_after(cluster, "CREATE TABLE entries (cents int, id serial)").await;
-        let deposit =
-            "BEGIN; UPDATE balance SET cents = cents + 1; INSERT INTO entries SELECT cents FROM balance";
-        first.say(deposit).await;
-        behind(cluster, (&mut second, &format!("{deposit}; COMMIT")), (&mut first, "COMMIT")).await;
-        let last = first.say("SELECT cents FROM entries ORDER BY id DESC LIMIT 1").await;
-        assert_eq!(last, first.say("TABLE balance").await, "the last entry has an old balance");
-    });
-}
-
-#[test]
 fn a_lock_that_draws_in_a_second_database_sees_its_last_holder() {
     on_three_nodes(async |cluster| {
         two_after(cluster, "CREATE SEQUENCE mill.public.s").await;

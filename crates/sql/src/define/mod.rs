@@ -104,6 +104,7 @@ pub fn carry_out(
     keep: impl FnOnce(&[u8], Catalog) -> Result<Arc<Schema>>,
 ) -> Result<(Answer, Arc<Schema>)> {
     let Work::Define(definition) = &plan.work else { unreachable!("it is planned as a definition") };
+    runner.connection.context().locks.begin_definition(&before.catalog);
     permit::prepare_owners(runner.connection)?;
     let (connection, mut definer) = (runner.connection, Definer::new(runner, &before.catalog));
     definer.slice = slice;

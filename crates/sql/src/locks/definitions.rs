@@ -19,6 +19,10 @@ fn key_of(table: &Table) -> Vec<(usize, values::Type)> {
 }
 
 impl Notes {
+    pub fn begin_definition(&mut self, before: &Catalog) {
+        self.footprint.first_own_id.get_or_insert(before.last_id() + 1);
+    }
+
     /// `shown` has PostgreSQL's mode for the relations on which that is not ACCESS EXCLUSIVE, or `None` if it takes no lock.
     pub fn note_definition(&mut self, before: &Catalog, after: &Catalog, shown: &[(Id, Option<Mode>)]) {
         if !self.note_changes(DEFINITIONS) {
@@ -69,6 +73,9 @@ impl Notes {
 
     /// It counts as a write too, or LOCK TABLE would keep out our next write while it waited for the definition.
     fn redefine(&mut self, relation: Id, mode: Mode) {
+        if self.footprint.is_own(relation) {
+            return;
+        }
         self.want(Wanted::on_table(relation, Mode::RowExclusive, IfLocked::Wait));
         self.want(Wanted::on_definition(relation, mode, IfLocked::Wait));
     }

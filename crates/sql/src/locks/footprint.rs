@@ -3,21 +3,16 @@
 
 use std::{mem, sync::Arc};
 
-use super::{IfLocked, Mode, Wanted, trace::Trace};
+use super::{DEFINITIONS, IfLocked, Mode, Wanted, draws::Changes, list::List, trace::Trace};
 use crate::catalog::Id;
 
 /// Beyond so many locks, which take 3.2 MB, only their tables are kept.
 const MOST_LOCKS: usize = 100_000;
-/// Each step copies so many at most. Earlier ones are shared.
-const MOST_RECENT: usize = 64;
 const MOST_DEFERRED: usize = 1000;
 
 #[derive(Clone, Default)]
 pub struct Footprint {
-    /// Each is larger than the next.
-    earlier: Vec<Arc<[Wanted]>>,
-    recent: Vec<Wanted>,
-    count: usize,
+    listed: List,
     /// The tables in which it has changed or referred to rows that it does not list.
     unlisted: Vec<Id>,
     pub(super) written: Vec<Id>,
@@ -25,6 +20,11 @@ pub struct Footprint {
     /// The locks that each deferred foreign key takes when it is checked.
     deferred: Option<Arc<Vec<(Id, Wanted)>>>,
     pub(super) is_of_steps: bool,
+    pub(super) changes: Changes,
+    /// The sequences from which others have drawn since its steps last did.
+    overtaken: Vec<Id>,
+    /// Relations from here on are its own. Nobody else can see them, and others give the same ids to theirs, so they take no lock.
+    pub(super) first_own_id: Option<Id>,
 }
 
 pub(super) fn include(tables: &mut Vec<Id>, table: Id) {
@@ -37,11 +37,21 @@ impl Footprint {
     /// All that it has wanted, whether or not it holds them.
     pub fn locks(&self) -> impl Iterator<Item = Wanted> {
         let of_write = |&table| Wanted::on_table(table, Mode::RowExclusive, IfLocked::Wait);
-        self.listed().chain(self.written.iter().map(of_write))
+        self.listed.iter().chain(self.written.iter().map(of_write))
     }
 
-    fn listed(&self) -> impl Iterator<Item = Wanted> {
-        self.earlier.iter().flat_map(|some| some.iter()).chain(&self.recent).copied()
+    pub(super) fn is_own(&self, relation: Id) -> bool {
+        relation != DEFINITIONS && self.first_own_id.is_some_and(|first| relation >= first)
+    }
+
+    /// A step has been given a value that was reserved for it.
+    pub(crate) fn note_grant(&mut self, sequence: Id, is_overtaken: bool) {
+        self.overtaken.retain(|&it| it != sequence);
+        self.overtaken.extend(is_overtaken.then_some(sequence));
+    }
+
+    pub fn has_overtaken_draws(&self) -> bool {
+        !self.overtaken.is_empty()
     }
 
     pub fn tables_of_unlisted_rows(&self) -> &[Id] {
@@ -54,28 +64,32 @@ impl Footprint {
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.count == 0 && self.written.is_empty() && self.trace.is_empty()
+        self.listed.len() == 0
+            && self.written.is_empty()
+            && self.first_own_id.is_none()
+            && self.trace.is_empty()
     }
 
     pub(crate) fn size_in_bytes(&self) -> usize {
-        self.count * size_of::<Wanted>()
+        (self.listed.len() + self.changes.rows.len()) * size_of::<Wanted>()
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.count >= MOST_LOCKS
+        self.listed.len() >= MOST_LOCKS
     }
 
     pub(super) fn add(&mut self, wanted: Wanted) {
         if self.is_full() {
             self.omit_rows_of(wanted.table);
-        } else if !self.recent.iter().rev().take(8).any(|recent| *recent == wanted) {
-            self.recent.push(wanted);
-            self.count += 1;
+        } else if !self.is_own(wanted.table) {
+            self.listed.add(wanted);
         }
     }
 
     pub(crate) fn omit_rows_of(&mut self, table: Id) {
-        include(&mut self.unlisted, table);
+        if !self.is_own(table) {
+            include(&mut self.unlisted, table);
+        }
     }
 
     pub(super) fn defer(&mut self, key: Id, wanted: Wanted) {
@@ -94,25 +108,16 @@ impl Footprint {
     /// At the end of one stretch of a run. Only the image of an open transaction keeps it.
     pub(crate) fn report(&mut self, of_run: &mut Self, ends_transaction: bool) {
         if self.is_of_steps && !ends_transaction {
-            self.share();
+            self.listed.share();
+            self.changes.rows.share();
             *of_run = self.clone();
         } else if self.is_of_steps || of_run.is_empty() {
             *of_run = mem::take(self);
         } else {
             let own = mem::take(self);
-            own.listed().for_each(|wanted| of_run.add(wanted));
+            own.listed.iter().for_each(|wanted| of_run.add(wanted));
             own.unlisted.into_iter().for_each(|table| of_run.omit_rows_of(table));
             own.written.into_iter().for_each(|table| include(&mut of_run.written, table));
-        }
-    }
-
-    fn share(&mut self) {
-        if self.recent.len() > MOST_RECENT {
-            let mut newest = mem::take(&mut self.recent);
-            while let Some(before) = self.earlier.pop_if(|before| before.len() <= 2 * newest.len()) {
-                newest.splice(..0, before.iter().copied());
-            }
-            self.earlier.push(newest.into());
         }
     }
 }

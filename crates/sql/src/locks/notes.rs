@@ -10,7 +10,8 @@ use values::{Cell, Result, SqlError, SqlState, Value, fail};
 pub(crate) use self::searches::Loop;
 use self::searches::Search;
 use super::{
-    Footprint, Guarded, IfLocked, Listing, Locking, Mode, RowName, Target, Wanted,
+    DEFINITIONS, Footprint, Guarded, IfLocked, Listing, Locking, Mode, RowName, Target, Wanted,
+    draws::Changes,
     footprint::include,
     prelude::{Lacking, Prelude},
     replay::{NO_QUERY, Names, Replay},
@@ -19,7 +20,7 @@ use super::{
 use crate::{Answer, Statement, catalog::Id, plan::Plan};
 
 /// A statement that locks more rows than this locks their tables instead.
-const MOST_ROWS: usize = 50_000;
+pub(super) const MOST_ROWS: usize = 50_000;
 /// One that changes more without reading them back holds no lock on the rest.
 const MOST_CHANGES: usize = 1000;
 
@@ -92,7 +93,7 @@ pub(crate) struct Query {
 }
 
 /// Where a block with handlers began.
-pub(crate) struct Mark(usize, NewRows);
+pub(crate) struct Mark(usize, NewRows, Changes);
 
 impl Notes {
     pub fn begin_statement(&mut self, statement: &Statement, plan: &Plan) {
@@ -126,8 +127,7 @@ impl Notes {
     /// A replay takes no locks. So while its transaction stays open, it may not take a row that the first run did not.
     fn hands_out_unlocked_row(&self) -> bool {
         let OfStatement { replay: Some(replay), wanted, .. } = &self.own else { return false };
-        matches!(self.locking.listing, Listing::Explicit | Listing::All)
-            && wanted.iter().any(|it| it.if_locked == IfLocked::Skip && !replay.has(it.target))
+        self.keeps_locks() && wanted.iter().any(|it| it.if_locked == IfLocked::Skip && !replay.has(it.target))
     }
 
     /// Hands over all that the statement has noted.
@@ -163,11 +163,12 @@ impl Notes {
 
     pub fn begin_block(&mut self) -> Mark {
         self.own.undone.get_or_insert_default();
-        Mark(self.own.wanted.len(), self.new_rows.clone())
+        self.footprint.changes.rows.share();
+        Mark(self.own.wanted.len(), self.new_rows.clone(), self.footprint.changes.clone())
     }
 
     /// The block's locks are still waited for, since its rows may be why it failed. A replay need not wait again.
-    pub fn undo_block(&mut self, Mark(start, new_rows): Mark) {
+    pub fn undo_block(&mut self, Mark(start, new_rows, changes): Mark) {
         let OfStatement { wanted, undone, replay, .. } = &mut self.own;
         self.new_rows = new_rows;
         if replay.is_some() && self.locking.listing == Listing::Taken {
@@ -176,6 +177,7 @@ impl Notes {
             undone.truncate(undone.partition_point(|range| range.start < start));
             undone.push(start..wanted.len());
         }
+        self.restore_changes(changes);
     }
 
     /// Returns whether the rows so far may go as a window. Only a query's first run takes locks, and that ends with its first window.
@@ -244,12 +246,17 @@ impl Notes {
         self.own.has_probed |= plan.probes_locks;
         self.own.query.text = text;
         self.follow_query(plan, text, arguments);
-        plan.table_locks.iter().for_each(|&lock| self.want(lock));
+        // The lock on a definition follows that on its relation.
+        for locks in plan.table_locks.chunk_by(|_, next| next.table == DEFINITIONS) {
+            if !self.footprint.is_own(locks[0].table) {
+                locks.iter().for_each(|&lock| self.want(lock));
+            }
+        }
     }
 
     pub fn want(&mut self, mut wanted: Wanted) {
         wanted.timeout = self.own.query.timeout;
-        if self.own.query.refused.is_some() {
+        if self.own.query.refused.is_some() || self.footprint.is_own(wanted.table) {
             return;
         } else if wanted.if_locked == IfLocked::Skip {
             self.name();
@@ -306,8 +313,12 @@ impl Notes {
         self.lacking.take().unwrap_or_else(|| Lacking::new(&wanted, undone.is_some())).after(earlier)
     }
 
+    pub(super) fn keeps_locks(&self) -> bool {
+        matches!(self.locking.listing, Listing::Explicit | Listing::All)
+    }
+
     pub fn heeds_changes(&self) -> bool {
-        self.locks_changes() || self.locking.listing == Listing::All && !self.footprint.is_full()
+        self.locks_changes() || self.keeps_locks() && !self.footprint.is_full()
     }
 
     /// Whether a write must show each row that it changes.
@@ -329,10 +340,11 @@ impl Notes {
         if self.locks_changes() { self.want(wanted) } else { self.footprint.add(wanted) }
     }
 
-    /// `None` for a row that is new in this transaction, and has only a rowid to tell it by.
+    /// `None` for a row of the transaction's own table, or one that is new in it and has only a rowid to tell it by.
     pub fn target<'a>(&self, table: Id, key: impl Iterator<Item = Cell<'a>>) -> Option<Target> {
         let (mut key, first_new) = (key.peekable(), self.new_rows.iter().find(|it| it.0 == table));
         match (first_new, key.peek()) {
+            _ if self.footprint.is_own(table) => None,
             (Some((_, first_new)), Some(Cell::Integer(rowid))) if rowid >= first_new => None,
             _ => Some(Target::row(table, key)),
         }
@@ -356,7 +368,9 @@ impl Notes {
     }
 
     pub fn note_write(&mut self, table: Id) {
-        include(&mut self.footprint.written, table);
+        if !self.footprint.is_own(table) {
+            include(&mut self.footprint.written, table);
+        }
         if self.locks_changes() {
             self.want(Wanted::on_table(table, Mode::RowExclusive, IfLocked::Wait));
         }
@@ -388,6 +402,7 @@ impl Notes {
     pub fn note_changes(&mut self, table: Id) -> bool {
         if !self.heeds_changes() {
             self.footprint.omit_rows_of(table);
+            self.note_unlisted_changes(table);
         }
         self.heeds_changes()
     }
@@ -412,6 +427,9 @@ impl Notes {
             .map(|mode| Wanted { target, ..Wanted::on_table(table, mode, IfLocked::Wait) });
             // COMMIT must know that it has changed the row, and not only locked it.
             self.footprint.add(blind);
+            if !is_read_back {
+                self.note_blind_change(blind);
+            }
             self.want_for_change(if is_read_back { seen } else { blind });
         }
     }

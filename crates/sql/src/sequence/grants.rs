@@ -65,6 +65,10 @@ impl Shortage {
         matches!(self.want(), Want::Setting(_))
     }
 
+    pub fn draws(&self) -> bool {
+        matches!(self.want(), Want::Values)
+    }
+
     /// Whether what it is given may depend on the reservation for `other`.
     pub fn depends_on(&self, other: &Self) -> bool {
         self.life == other.life || self.untold().is_some_and(|untold| untold.contains_key(&other.life))

@@ -59,6 +59,13 @@ impl Steps {
         self.all.iter().any(|step| step.statement.may_write())
     }
 
+    /// Its latest write, unless it has locked its changes since.
+    pub fn unlocked_write(&self) -> Option<&Statement> {
+        let standing = self.all.iter().rev().filter(|step| !step.is_undone).map(|step| &step.statement);
+        let mut writes = standing.filter(|it| it.flow == Flow::Run && it.may_write());
+        writes.next().filter(|it| !it.only_locks_changes())
+    }
+
     pub fn has_consulted_tables(&self) -> bool {
         self.all.iter().any(|step| step.statement.has_consulted_tables())
     }

@@ -109,7 +109,7 @@ impl Overlays {
                     return Ok(Taken::Missed);
                 }
                 Asked::Queued(granted) => {
-                    let gives_way = holder.has_lost_locks.load(SeqCst);
+                    let gives_way = holder.has_lost_locks.load(SeqCst) || wanted.is_before_draw();
                     let wait = self.runner.lock_waits.wait(shard, part, holder, &wanted, &granted, gives_way);
                     if let Err(error) = Box::pin(wait).await? {
                         let may_catch =
