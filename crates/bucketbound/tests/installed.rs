@@ -27,9 +27,11 @@ fn the_version_gives_the_commit_and_the_formats() -> Result<()> {
 }
 
 #[test]
-fn the_version_is_the_newest_in_the_changelog() -> Result<()> {
+fn the_version_is_the_newest_release_in_the_changelog() -> Result<()> {
     let said = String::from_utf8(Command::new(binary()).arg("--version").output()?.stdout)?;
-    let newest = include_str!("../../../CHANGELOG.md").lines().find_map(|line| line.strip_prefix("## "));
+    let mut headings =
+        include_str!("../../../CHANGELOG.md").lines().filter_map(|line| line.strip_prefix("## "));
+    let newest = headings.find(|heading| *heading != "Unreleased");
     assert_eq!(said.split_whitespace().nth(1), newest);
     Ok(())
 }
