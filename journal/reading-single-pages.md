@@ -21,6 +21,17 @@ If that failed, the fetch slept for 1 ms and tried again. If that failed too, or
 | [Heaps](wide-tables-are-heaps.md), in two runs | 1.84 to 2.07 | 3.6 to 3.7 | 104 to 108 |
 | With [stand-ins](scouting.md#the-rows-behind-an-index) and this | 2.05 | 3.2 | 11.6 |
 
+The final code read 11.8 KB there. **It saves far less processor time than bytes.** These are single runs on a machine with a load average of 30 to 60, in µs for a transaction:
+
+| tx/s | Heaps alone | With stand-ins and this | The same, in memory |
+|---|---|---|---|
+| 400 | 1,551 and 1,582 | **1,805 and 1,927** | |
+| 1,000 | 1,433, with a p99 of 321 ms | 1,368, and 289 ms | 572, and 105 ms |
+| 1,500 | 1,344, and 684 ms | 1,227, and 351 ms | 489, and 104 ms |
+
+At the low rate it costs more. Our guess is that a batch then holds one fetch, which pays for waking the reader and being woken, where the old way only slept. The first column also lacks the eviction of the kernel's pages, which the benchmark's own process does.
+In a profile at 1,500 tx/s and above, running SQL took 36%, fetching 15%, and the reading thread 9%. A transaction runs three times, so its doomed runs are the next thing to shorten.
+
 ## Options
 
 Processor time in µs for each read of 2,560 bytes from a virtual disk, in two runs of a small C program:

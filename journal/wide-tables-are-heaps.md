@@ -32,6 +32,8 @@ A key that ends in a number, such as (invoice, line), keeps together rows that a
 | db2d051f | 3.73 | 17.1 | 493 | 13.2 | 3,658 |
 | Heaps | 2.07 | 3.7 | 108 | 6.0 | 1,551 |
 
+With `--rates 200 --node-flags=--cache-size=400MB`, GETs fell from 9.0 to 0.67. The old build's audit timed out there, at a load average of 140.
+
 [Stand-ins](scouting.md#the-rows-behind-an-index) and [single pages](reading-single-pages.md) follow from there.
 
 **What it costs.** A scan in the order of the key now visits the table at random, [and beyond memory that shows](scouting.md#a-long-scan-of-an-index). An index no longer holds the key, so `SELECT id ... WHERE customer = ?` reads the rows. PostgreSQL has both costs too.
