@@ -41,6 +41,12 @@ We first meant to keep every cursor's tables on the image. But a query that stre
 
 We ran 105 such cases on a cluster of one node of each build, with each as the session's node and each as the owner, and a write before COMMIT so that digests were compared. Then 28 open transactions spanned `upgrade --finish`.
 That found a bug which no test of one build could: in format 13, a new owner dropped the effects of a COMMIT that succeeded, so `currval` missed a deferred trigger's draw.
+With that mended, an old session's node got 0.2.0's answers in all 105, and every open transaction committed.
+
+## Amid faults
+
+`statements_ask_their_session_amid_faults` sends payments that stop to ask, under load, with a fault at a message or a bucket request. None of 300 seeds failed. With the mistake `resend-in-doubt`, 29 of 60 did.
+Its first form could not notice that mistake: every payment asked, so no COMMIT that carried statements ever got as far as an unknown outcome.
 
 ## How it meets the rest
 

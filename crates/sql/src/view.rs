@@ -14,7 +14,7 @@ const MOST_UNHEARD: usize = 256;
 crate::tagged! {
     #[derive(Clone, Debug, Default, PartialEq, Eq)]
     pub struct View {
-        /// The names that the statement's stored code may not give a cursor.
+        /// The [names](View::name) that the statement's stored code may not give a cursor.
         pub cursors: Vec<String>,
         /// The tables of its database that open cursors and portals read.
         pub tables_in_use: Vec<Id>,
@@ -26,6 +26,11 @@ crate::tagged! {
 }
 
 impl View {
+    /// As much of a cursor's name as PostgreSQL tells cursors apart by. Stored code can make one of any length.
+    pub fn name(cursor: &str) -> &str {
+        &cursor[..cursor.floor_char_boundary(63)]
+    }
+
     pub(crate) fn blank() -> &'static Self {
         static BLANK: View =
             View { cursors: Vec::new(), tables_in_use: Vec::new(), heard: 0, stays_open: false };
@@ -70,7 +75,10 @@ impl Context {
     /// Whether an earlier statement has opened one of this name.
     pub(crate) fn has_cursor(&self, name: &str) -> bool {
         self.sender.view().is_some_and(|view| {
-            view.cursors.iter().chain(self.unheard(view).iter().map(|it| &it.0)).any(|it| it == name)
+            view.cursors
+                .iter()
+                .chain(self.unheard(view).iter().map(|it| &it.0))
+                .any(|it| it == View::name(name))
         })
     }
 
@@ -89,7 +97,9 @@ impl Context {
         if unheard.heard != view.heard {
             *unheard = Unheard { heard: view.heard, cursors: Vec::new() };
         }
-        unheard.cursors.extend(cursors.iter().map(|it| (it.name.clone(), it.rows.effects().tables.clone())));
+        unheard
+            .cursors
+            .extend(cursors.iter().map(|it| (View::name(&it.name).into(), it.rows.effects().tables.clone())));
         unheard.cursors.truncate(MOST_UNHEARD);
     }
 }

@@ -50,7 +50,7 @@ impl<B: Backend> Session<'_, B> {
         let readings =
             readings.chain(portals().flat_map(|it| &it.reading)).filter(|it| it.database == *database);
         let mut view = View {
-            cursors: names.map(String::from).collect(),
+            cursors: names.map(|name| View::name(name).into()).collect(),
             tables_in_use: readings.flat_map(|it| it.tables.iter().copied()).collect(),
             heard: self.block.cursors_heard,
             stays_open,

@@ -35,6 +35,72 @@ pub async fn conversations_follow_the_model(cluster: &Cluster) -> Step {
     Ok(())
 }
 
+/// Each connection is new, so stored code among its payment's last statements stops to ask its session, and they are sent again.
+/// Whatever fault comes meanwhile, the payment is stored once or not at all, as its client was told.
+pub async fn statements_ask_their_session_amid_faults(cluster: &Cluster) -> Step {
+    const SCHEMA: &str = "Q CREATE TABLE payments (id serial, number int); CREATE TABLE lines (number int, payment bigint); \
+        CREATE FUNCTION add_line(number int) RETURNS void LANGUAGE plpgsql AS \
+        $$ BEGIN INSERT INTO lines VALUES (number, currval('payments_id_seq')); END $$";
+    let open =
+        async |node| Line::open_with(cluster.connect(node)?, &["user", "postgres", "database", "shop"]).await;
+    let ask = async |request: &str| {
+        let replies = async { open(cluster.dice.within(cluster.machines())).await?.ask(request).await };
+        replies.await.ok().filter(|replies| !has_error(replies))
+    };
+    let created = async { self::open(cluster, 0).await?.ask("Q CREATE DATABASE shop").await };
+    created.await.ok().filter(|replies| !has_error(replies)).ok_or(Halt::Astray)?;
+    ask(SCHEMA).await.ok_or(Halt::Astray)?;
+    cluster.workload.start();
+    for number in 0..CONVERSATIONS {
+        let gateway = cluster.dice.within(cluster.machines());
+        let Ok(mut line) = open(gateway).await else { continue };
+        let begun = line.ask(&format!("Q BEGIN; INSERT INTO payments (number) VALUES ({number})")).await;
+        if !begun.is_ok_and(|replies| !has_error(&replies)) {
+            continue;
+        }
+        // Some ask nothing, so that their first COMMIT is the one whose outcome may be unknown.
+        let last = cluster
+            .dice
+            .pick(&["SELECT add_line(#)", "INSERT INTO lines VALUES (#, currval('payments_id_seq'))"]);
+        let rest = format!("INSERT INTO lines VALUES (#, 0); {last}").replace('#', &number.to_string());
+        let requests = match cluster.dice.chance(0.7) {
+            true => vec![format!("Q {rest}; COMMIT")],
+            false => vec![format!("Q {rest}"), "Q COMMIT".into()],
+        };
+        let cancel_request = line.cancel_request.clone();
+        let pay = async {
+            let mut replies = Vec::new();
+            for request in &requests {
+                replies.extend(line.ask(request).await.ok()?);
+            }
+            Some(replies)
+        };
+        let (replies, ()) = join!(pay, strike(cluster, gateway, &cancel_request));
+        let audit = format!(
+            "Q SELECT count(*), count(payments.id) FROM lines LEFT JOIN payments ON payments.id = payment \
+             AND payments.number = lines.number WHERE lines.number = {number}"
+        );
+        let stored = loop {
+            match ask(&audit).await {
+                Some(replies) => {
+                    break replies.into_iter().find(|it| it.starts_with('D')).unwrap_or_default();
+                }
+                None => cluster.sleep(millis(200)).await,
+            }
+        };
+        let has = |reply: &str| replies.iter().flatten().any(|it| it == reply);
+        let allowed: &[&str] = match (has("C(COMMIT)"), replies.is_none() || has("E(40003)")) {
+            (true, _) => &["D(2,1)"],
+            (false, true) => &["D(2,1)", "D(0,0)"],
+            (false, false) => &["D(0,0)"],
+        };
+        if !allowed.contains(&&*stored) {
+            return Err(Halt::Wrong(format!("payment {number} got {replies:?}, and left {stored}")));
+        }
+    }
+    Ok(())
+}
+
 /// A deposed owner, or a transaction's snapshot, still has `cents` as a `real`. A statement that is prepared
 /// after that was changed must not round an amount, however it came by its types and whenever it runs.
 pub async fn a_statement_is_typed_by_an_outdated_schema(cluster: &Cluster) -> Step {

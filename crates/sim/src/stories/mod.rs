@@ -379,6 +379,7 @@ pub const STORIES: &[Story] = &stories![
     crowds::successors_share_a_weaker_bucket in crowds::prepare_twenty,
     crowds::plain_writes_pass_three_way_payments in crowds::prepare,
     conversations::conversations_follow_the_model in trio,
+    conversations::statements_ask_their_session_amid_faults in trio,
     staging::the_owner_dies_during_an_upload in staging::prepare,
     staging::an_upload_hangs in staging::prepare,
     staging::a_large_payment_crosses_a_narrow_link in watched_trio,

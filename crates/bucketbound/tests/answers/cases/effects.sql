@@ -34,6 +34,7 @@ COMMIT
 BEGIN; INSERT INTO t VALUES (2); SELECT opened('c', 1); SELECT opened('c', 2); COMMIT
 ROLLBACK
 SELECT opened('c', 1); SELECT opened('c', 2)
+SELECT opened('ccccccccccccccccccccccccccccccccccccccccccccccccccccccccccccccc1', 1) IS NULL; SELECT opened('ccccccccccccccccccccccccccccccccccccccccccccccccccccccccccccccc2', 2) IS NULL
 SELECT opened('c', 1); COMMIT; SELECT opened('c', 2)
 BEGIN; SAVEPOINT a; SELECT opened('c', 1); ROLLBACK TO a; SELECT opened('c', 2); SAVEPOINT b; SELECT tries(3); FETCH c; COMMIT
 BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT 7; SELECT tries(1); COMMIT
