@@ -45,6 +45,7 @@ Our one pair of runs (`--nodes 8 --rate 400000 --only-payments --merchants 4000 
 
 - The first count of pages included each database's spare root pages, which are holes. Twelve empty databases seemed to fill 12 MB, and the first map named every node.
 - A spare inherits nothing, so it took every takeover to be over at once, and would have let its whole pool wait. It now keeps that limit for the full 5 s.
+- Maps were read and written as a takeover's objects are, so the watchdog tried the slow ones again under scratch keys, and could have complained of them. `storm_of_maps` found such a key left under `nodes/`, in 1 seed of 200.
 - Handovers held up the loop that measures, so a node that was giving groups away would have looked busy for as long as it did. It now measures meanwhile.
 
 ## What it meets

@@ -112,9 +112,10 @@ pub struct Maps {
 }
 
 impl Maps {
+    /// Its requests go as heartbeats do, which no watchdog times. A map that is slow says nothing against a node.
     pub(super) fn new(bucket: &Bucket) -> Self {
         Self {
-            bucket: bucket.for_class(Class::Takeover),
+            bucket: bucket.for_class(Class::Heartbeat),
             state: Mutex::default(),
             should_read: Notify::new(),
         }
