@@ -108,7 +108,15 @@ pub async fn commits_are_dated_rightly_after_a_pause(cluster: &Cluster) -> Step 
 pub async fn a_node_whose_clocks_have_leapt_dates_nothing(cluster: &Cluster) -> Step {
     create_orders(cluster).await?;
     let _harm = cluster.harm(Harm::Node(0));
+    // A login would wait for the bucket, and so for that date.
+    let mut session = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
+    let order = "INSERT INTO d0.orders DEFAULT VALUES RETURNING extract(epoch FROM at)::bigint";
+    session.query(order).await.map_err(|_| Halt::Astray)?;
     cluster.jump_clocks(0, secs(1000), 0);
+    let dated = session.query(order).await.ok().and_then(|answers| answers[0].rows[0].integer(0));
+    if dated.is_some_and(|at| at > second(cluster) + 15) {
+        return Err(Halt::Wrong(format!("an order of {} was dated {dated:?}", second(cluster))));
+    }
     keep_ordering(cluster, secs(8), 15).await
 }
 

@@ -138,7 +138,9 @@ pub async fn a_map_that_cannot_be_read_stops_no_node(cluster: &Cluster) -> Step 
         let _unread = cluster.traps.stall(Point::before(Verb::Get, "nodes/map-"));
         let harm = cluster.harm(Harm::Node(spare));
         cluster.kill(spare);
-        cluster.join(spare).await;
+        if cluster.world.timeout(secs(10), cluster.join(spare)).await.is_none() {
+            return Err(Halt::Wrong("a node did not join without the map".into()));
+        }
         drop(harm);
         cluster.sleep(secs(25)).await;
         Ok(())
