@@ -37,6 +37,25 @@ fn known_bug_time_marks_pile_up_while_nothing_can_be_deleted() {
     });
 }
 
+#[test]
+#[should_panic(expected = "was out for 30 s")]
+fn known_bug_a_new_node_waits_for_a_slow_clock_at_the_bucket() {
+    holds("one_of_a_pair_vanishes_while_the_buckets_clock_is_slow", |cluster| {
+        Box::pin(async move {
+            cluster.bucket.set_clock(0, 5);
+            cluster.sleep(30 * SECOND).await;
+            cluster.until(5 * SECOND, async || cluster.serves(0, 0).await).await;
+            let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+            let (other, _harms) = (1 - owner, [0, 1].map(|node| cluster.harm(Harm::Node(node))));
+            cluster.pause(owner);
+            cluster.kill(other);
+            cluster.join(other).await;
+            let is_back = cluster.until(30 * SECOND, async || cluster.serves(other, 0).await).await;
+            is_back.then_some(()).ok_or(Halt::Wrong("its database was out for 30 s".into()))
+        })
+    });
+}
+
 /// The bucket's clock stands still and then catches up, which seems to bear the racing clock out.
 #[test]
 fn a_racing_clock_is_not_believed_when_the_buckets_leaps() {
