@@ -3,7 +3,11 @@
 use std::{cell::Cell, sync::Arc, time::Duration};
 
 use bucket::Bucket;
-use futures::{FutureExt, future::join_all, join};
+use futures::{
+    FutureExt,
+    future::{LocalBoxFuture, join_all},
+    join,
+};
 use lab::client::{Connection, Login};
 use node::{Backup, BackupError, Config, Node, NodeId, Source, Target, Visitor};
 use tokio::sync::oneshot;
@@ -16,8 +20,12 @@ const MERCHANTS: usize = 4;
 pub const TO_THE_END: Duration = secs(300);
 
 /// Runs a backup in a process of its own, and kills that after `life`. Returns whether it ended first, and well.
-pub async fn back_up(cluster: &Cluster, target: &Arc<SimulatedBucket>, life: Duration) -> Step<bool> {
-    back_up_on(cluster, CLIENTS, target, life).await
+pub fn back_up<'c>(
+    cluster: &'c Cluster,
+    target: &'c Arc<SimulatedBucket>,
+    life: Duration,
+) -> LocalBoxFuture<'c, Step<bool>> {
+    back_up_on(cluster, CLIENTS, target, life).boxed_local()
 }
 
 async fn back_up_on(
@@ -47,8 +55,16 @@ async fn back_up_on(
     }
 }
 
-/// Promotes the target, starts a node on it, and asks that.
-pub async fn restore(
+/// Promotes the target, starts a node on it, and asks that. It is boxed here, or each test that awaits it would compile a whole node.
+pub fn restore<'c>(
+    cluster: &'c Cluster,
+    target: &'c Arc<SimulatedBucket>,
+    queries: &'c [String],
+) -> LocalBoxFuture<'c, Result<Vec<String>, String>> {
+    ask_restored(cluster, target, queries).boxed_local()
+}
+
+async fn ask_restored(
     cluster: &Cluster,
     target: &Arc<SimulatedBucket>,
     queries: &[String],

@@ -82,7 +82,8 @@ macro_rules! stories {
     };
 }
 
-pub const STORIES: &[Story] = &stories![
+// A constant would be compiled again, with every story, in each program that names it.
+pub static STORIES: &[Story] = &stories![
     storm::storm in |_| {},
     storm::storm_of_short_terms in |setup| setup.node.protocol.gaps_per_term = 0,
     storm::storm_at_the_usual_pace in storm::keep_no_history,
