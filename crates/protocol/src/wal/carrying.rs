@@ -91,20 +91,24 @@ impl Carrier {
         self.loads.retain(|&(other, _)| other != position);
     }
 
-    /// If the queue is back soon after a rest, we are probably its cause.
+    /// We are probably the queue's cause if it is back soon after a rest, or if much of it is what we carry.
     fn rest(&mut self, now: Instant) {
         if now >= self.rests_until {
             let is_back = now - self.rests_until < 2 * RESUMING;
-            self.rest = (4 * self.rest * u32::from(is_back)).clamp(LONGEST_WAIT, LONGEST_REST);
+            let least = if self.in_flight() > MOST_IN_FLIGHT / 2 { 4 * LONGEST_WAIT } else { LONGEST_WAIT };
+            self.rest = (4 * self.rest * u32::from(is_back)).clamp(least, LONGEST_REST);
         }
         self.rests_until = now + self.rest;
+    }
+
+    fn in_flight(&self) -> usize {
+        self.loads.iter().map(|(_, bytes)| bytes).sum()
     }
 
     pub fn room(&self, own_bytes: usize, now: Instant) -> usize {
         let share =
             if self.rest.is_zero() { 1.0 } else { (now - self.rests_until).div_duration_f64(RESUMING) };
-        let in_flight = self.loads.iter().map(|(_, bytes)| bytes).sum();
-        let spare = ((MOST_IN_FLIGHT as f64 * share.min(1.0)) as usize).saturating_sub(in_flight);
+        let spare = ((MOST_IN_FLIGHT as f64 * share.min(1.0)) as usize).saturating_sub(self.in_flight());
         self.most_bytes.saturating_sub(own_bytes).min(spare)
     }
 }
