@@ -226,7 +226,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A vanished client kept its locks for a quarter of an hour](bug-a-vanished-client-kept-its-locks.md) | open |
 | sessions | [An advisory key cannot be taken in both ways](bug-an-advisory-key-is-taken-in-two-ways.md) | open |
 | sessions | [Debezium's incremental snapshot skipped a busy table](bug-debezium-skipped-a-busy-table.md) | open |
-| sessions | [Debezium's incremental snapshot ends with its connection](bug-debeziums-snapshot-ends-with-its-connection.md) | open |
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
 | testing | [Finds of the last check that were not traced](bug-untraced-finds-of-the-last-check.md) | open |
@@ -714,6 +713,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A second look at SQL answers](a-second-look-at-answers.md) | done |
 | sql | [Thirty-five applications](thirty-five-applications.md) | done |
 | sessions | [A second look at connections, sequences and types](a-second-look-at-the-edges.md) | done |
+| sessions | [Debezium's incremental snapshot ends with its connection](bug-debeziums-snapshot-ends-with-its-connection.md) | done |
 | security | [A feed's backlog is judged by the row security of its time](a-feeds-backlog-and-row-security.md) | done |
 | security | [The check of rights, streams and sorted loads](the-check-of-rights-and-streams.md) | done |
 | speed | [Benchmarks of earlier builds](earlier-benchmarks.md) | done |
