@@ -227,6 +227,6 @@ fn debezium_may_finish_its_chunk_while_its_node_stops() {
 
 #[test]
 #[should_panic(expected = "the chunk is lost")]
-fn known_bug_debeziums_chunk_fails_with_its_connection() {
+fn debeziums_chunk_fails_with_its_connection_as_on_postgres() {
     read_a_chunk_at_a_stopping_node(true);
 }
