@@ -33,4 +33,8 @@ A loop or a cursor that locks hears of each changed row, so `UPDATE` and `DELETE
 
 **What it meets.** Repeated calls run with the caller's rights, inside the same statement, so replays, the feed and failover see nothing new. They may not write. A `COMMIT` fetches all that is left, so a paused frame has the same stored form. Locked rows of partitions are named by their root.
 
-**Test.** The last two cases of `answers/cases/loops.sql`, in which 44 requests got other answers before.
+**Test.** Two cases of `answers/cases/loops.sql`, in which 44 requests got other answers before.
+
+## In a database without stored code
+
+A `DO` there still ran for rows that its body had deleted. We first blamed the size of its batches, wrongly. Writes told the loop of changed rows only if the schema had stored code, and every test had created a function. They now tell any code that is running. The last case of `loops.sql` has none stored.

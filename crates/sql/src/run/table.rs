@@ -225,9 +225,9 @@ impl<'a> Changer<'a> {
         if let Change::Update { old, .. } | Change::Delete(old) = &change {
             self.list_row(table.locked_as, table.locator.iter().map(|&position| &old[position]));
             let cells = || table.locator.iter().map(|&at| table.types[at].to_cell(&old[at]));
-            self.with_overlap(|overlap| {
-                overlap.touch_locked(|| crate::locks::hash(table.locked_as, cells()))
-            });
+            if let Some(running) = &mut self.runner.connection.context().running {
+                running.overlap.touch_locked(|| crate::locks::hash(table.locked_as, cells()));
+            }
             self.lock_row(table, old, matches!(change, Change::Update { .. }).then(|| change.row()));
         }
         if let Some(partition) = self.partition_for(table, change.placed_row())? {

@@ -177,9 +177,10 @@ impl Changer<'_> {
         Ok(())
     }
 
-    /// Such a loop must hear of each row that is changed.
+    /// Such a loop must hear of each row that is changed. A DO may have one where no code is stored.
     fn has_locking_loop(&self) -> bool {
-        self.with_overlap(|overlap| overlap.unfetched.with_locks().next().is_some()) == Some(true)
+        let context = self.runner.connection.context();
+        context.running.as_ref().is_some_and(|it| it.overlap.unfetched.with_locks().next().is_some())
     }
 
     fn late(&self, from: &LateRows, outputs: &[Scalar], output: &mut Output) -> Result<u64> {
