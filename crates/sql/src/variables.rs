@@ -245,8 +245,8 @@ impl Uses {
                         |slot| if let Slot::Argument(at) = slot { values.get(at).cloned() } else { None };
                     let element = match self.subscripts[subscript].immutable_value(&slot) {
                         Some(Value::Int(number)) => items(array).and_then(|it| it.get((number - 1) as usize)),
-                        Some(_) => None,
-                        None => fail!(OUT_OF_RANGE, "integer out of range"),
+                        // The plan raises an overflow itself, if it comes to this element.
+                        _ => None,
                     };
                     element.map_or(Ok(Value::Null), Value::copy)?
                 }

@@ -252,7 +252,13 @@ impl<'a> Binder<'a> {
         };
         uses.readers[*whole] -= 1;
         drop(uses);
-        Some(self.take(taking, part, Declared::plain(ty)))
+        let part = self.take(taking, part, Declared::plain(ty));
+        let [at @ Typed { direct: Some(Direct::Call(..)), .. }] = rest else { return Some(part) };
+        // The subscript may overflow, which is an error only where the element is needed.
+        let sql = format!("(CASE {0} WHEN {0} THEN {1} END)", at.sql, part.sql);
+        let null = Typed::constant(Value::Null, ty);
+        let element = Typed { nullable: true, ..part.moved_to(sql) };
+        Some(element.built(crate::plan::Construct::Match(at.ty), [at, at, &part, &null]))
     }
 
     fn take(&mut self, taking: &Taking, wanted: Use, Declared { ty, typmod, domain }: Declared) -> Typed {
