@@ -189,3 +189,36 @@ fn ledgers_stay_in_order_under_load_and_nobody_starves() {
         assert_eq!([auditor.say(wrong).await, auditor.say(&in_mill(wrong)).await], ["0 true"; 2]);
     });
 }
+
+#[test]
+#[should_panic(expected = "the last entry has an old balance")]
+fn known_bug_ids_do_not_follow_a_row_that_an_upsert_makes() {
+    on_three_nodes(async |cluster| {
+        let set_up = format!("{ENTRIES}; CREATE TABLE totals (id int PRIMARY KEY, cents int)");
+        let (mut first, mut second) = two_after(cluster, &set_up).await;
+        let deposit = "BEGIN; INSERT INTO totals VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET cents = totals.cents + 1; \
+            INSERT INTO entries SELECT cents FROM totals";
+        assert_eq!(first.say(deposit).await, "");
+        behind(cluster, (&mut second, &format!("{deposit}; COMMIT")), (&mut first, "COMMIT")).await;
+        assert_ne!(first.say(LEDGER).await, "2 1 ", "the last entry has an old balance");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the last entry has an old balance")]
+fn known_bug_ids_do_not_follow_an_update_in_the_with_of_a_whole_transaction() {
+    on_three_nodes(async |cluster| {
+        let (mut first, mut second) = two_after(cluster, ENTRIES).await;
+        let mut holder = Client::new(cluster, 0).await;
+        holder.say("SELECT pg_advisory_lock(1)").await;
+        let quick =
+            format!("WITH added AS ({ADD} RETURNING cents) INSERT INTO entries SELECT cents FROM added");
+        let slow = format!("BEGIN; {quick}; SELECT pg_advisory_xact_lock(1); COMMIT");
+        let overtake = async {
+            cluster.sleep(SECOND).await;
+            behind(cluster, (&mut second, &quick), (&mut holder, "SELECT pg_advisory_unlock(1)")).await
+        };
+        futures::join!(first.say(&slow), overtake);
+        assert_ne!(first.say(LEDGER).await, "102 101 ", "the last entry has an old balance");
+    });
+}
