@@ -220,6 +220,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [A tiny node outgrows its memory](bug-a-tiny-node-outgrows-its-memory.md) | open |
 | storage | [Cases that the fixes for damage and erasure left](bug-what-damage-and-size-still-keep.md) | open |
 | history | [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md) | open |
+| sql | [A column named oid cannot be added to a heap](bug-a-column-named-oid-cannot-be-added.md) | open |
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
 | sql | [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md) | open |
 | sql | [Two merchants' oids can overlap](bug-small-differences-that-give-no-error.md) | open |
