@@ -117,10 +117,10 @@ RESET ROLE
 ## a subscript overflows only where its element is needed (connected to it)
 CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (6), (7)
 CREATE FUNCTION guarded(a int[], i int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN CASE WHEN i < 100 THEN a[i + 1] ELSE 0 END; END $$
-CREATE FUNCTION second(a int[], i int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN coalesce(a[1], a[i + 1]); END $$
+CREATE FUNCTION fallback(a int[], i int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN coalesce(a[1], a[i + 1]); END $$
 CREATE FUNCTION looked_up(a int[], i int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT id FROM t WHERE id = a[i + 1]); END $$
 SELECT guarded('{5,6}', 1), guarded('{5,6}', 2), guarded('{5,6}', NULL), guarded('{5,6}', 2147483647)
-SELECT second('{5}', 2147483647), second('{NULL,6}', 1), second('{NULL,6}', NULL)
-SELECT second('{NULL}', 2147483647)
+SELECT fallback('{5}', 2147483647), fallback('{NULL,6}', 1), fallback('{NULL,6}', NULL)
+SELECT fallback('{NULL}', 2147483647)
 SELECT looked_up('{5,6}', 1), looked_up('{5,6}', NULL), looked_up(NULL, 1)
 SELECT looked_up('{5,6}', 2147483647)
