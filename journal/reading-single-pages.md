@@ -54,3 +54,21 @@ Processor time in µs for each read of 2,560 bytes from a virtual disk, in two r
 It holds the one thread. A fetch waits 300 ms, and then all go to the bucket until that read ends, as they did for frames.
 
 **Tests.** Those in `pages/src/disk/`, `the_disk_saves_gets_and_whatever_happens_to_it_costs_only_gets` and `the_cache_disk_hangs_and_fails_and_is_used_again_once_it_is_well`. No test hangs a direct read itself, which would take a device that hangs.
+
+## On a quiet machine
+
+Release builds of db2d051f and b491368b ran `scale billing` alternately, three times each, with the same generator and bucket. Both had the older recorded profile. These are the ranges, for a transaction.
+
+| 2 GB | db2d051f | b491368b |
+|---|---|---|
+| In 256 MiB: the highest rate under 250 ms | 1,000 tx/s | 3,000, the most that was offered |
+| There, at 500 tx/s: processor time | 2,667 to 2,841 µs | 839 to 1,075 |
+| That, against the same in memory | 6.3 to 6.5 times | 2.4 to 2.6 |
+| There, at 1,500 tx/s: p99 | 431 to 719 ms | 97 |
+| There: KB read, and uploaded | 388 to 396, and 11.7 to 12.2 | 11.3 to 11.5, and 6.5 to 6.7 |
+| With 400 MB of disk, at 300 tx/s: GETs | 9.6 to 9.9 | 0.69 to 0.74 |
+| There: p99 | 547 to 566 ms | 231 to 240 |
+| Month-end in memory, with integer keys, at 6,000 tx/s | 198 to 207 µs | 184 to 219 |
+| `scale uploads`, with integer keys: processor time, and KB uploaded | 740 to 806 µs, and 7.4 to 7.9 | 699 to 729, and 7.6 to 7.8 |
+
+The goal of twice the processor time is missed: at 1,500 tx/s it is 3.1 to 3.3 times. The older build's closing audit timed out with the small disk, and the verdict on month-end's answers was cut from the output.
