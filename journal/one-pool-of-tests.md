@@ -24,3 +24,20 @@ A sweep stopped at its first failing story, which hid the rest until the next ru
 
 **A second look found no shortcut.** No function has over 6% of a storm's time. Reusing freed blocks, as a node's threads do, showed no gain, though we timed it only together with a new thread for each seed.
 `impatient-heirs` takes a minute or two of processor time for each seed, since the mistake makes its story five times as long. At idle priority that looks like a hang, and we once ended it for one. It is caught in 8 seeds of 8.
+
+## Level 2, and an earlier start
+
+The goal became 30 minutes. Sixty seeds of the storm, with three builds run at once on a busy machine, all with their assertions:
+
+| Build | Processor time | |
+|---|---|---|
+| Level 1, as `cargo test` builds it | 11.7 s | |
+| **Level 2, in 16 units** | 9.7 s | The same transactions committed, so a seed replays at either level |
+| That, with thin LTO | 9.7 s | |
+
+`./test` now builds at level 2 without line tables, and starts the long storms while the mistakes are being built. The simulator also looks at its timers only when one may be due. That took about 5% of its profile, and we did not time the change alone.
+
+**The goal is not shown, and is probably missed.** No whole run has had the machine to itself. Level 2 raised the build from 77 minutes of processor time to 134, the latter beside sweeps.
+
+**What went wrong.** At level 1 crates share generic code, and at level 2 they do not. Five programs each compiled every story or a whole node again, for over two minutes, because `STORIES` was a constant and `restore` an `async fn`.
+The 93 test programs have not been joined. `./test merge` and `--profile quick` have not been timed.
