@@ -720,6 +720,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [The check of rights, streams and sorted loads](the-check-of-rights-and-streams.md) | done |
 | speed | [Benchmarks of earlier builds](earlier-benchmarks.md) | done |
 | speed | [What lanes, plans and carried batches gain together](lanes-plans-and-carrying-together.md) | done |
+| speed | [Month-end in format 14 is no slower](month-end-in-format-14.md) | done |
 | speed | [Month-end on 200 nodes, and where a restart of them all waits](month-end-on-200-nodes.md) | done |
 | speed | [Month-end on 200 nodes over 4 TB](month-end-over-4-tb.md) | done |
 | speed | [Runs with large data, overload and restarts](runs-at-scale.md) | done |
