@@ -63,6 +63,7 @@ struct Tenant {
     node: Option<usize>,
     clock: Clock,
     wall_offset: i64,
+    uptime_offset: Duration,
     paused: bool,
     /// Added to the time that a long statement takes.
     long_work: Duration,
@@ -156,6 +157,7 @@ impl Executor {
                 node,
                 clock,
                 wall_offset,
+                uptime_offset: Duration::ZERO,
                 paused: false,
                 toiled: Duration::ZERO,
                 long_work,
@@ -373,6 +375,11 @@ impl Process {
         self.executor.retime(self.id, |tenant, now| tenant.clock.set_speed(now, percent));
     }
 
+    /// Leased reads can bear this, since it only ends a lease early.
+    pub fn jump_uptime(&self, ahead: Duration) {
+        self.executor.with(self.id, |tenant, _| tenant.uptime_offset += ahead);
+    }
+
     /// The monotonic clock can only jump ahead, but the wall clock goes either way.
     pub fn jump_clocks(&self, ahead: Duration, wall_micros: i64) {
         self.executor.retime(self.id, |tenant, now| {
@@ -387,9 +394,10 @@ impl Machine for Process {
         Instant(self.executor.with(self.id, |tenant, now| tenant.clock.read(now)).unwrap_or_default())
     }
 
-    /// Faults leave this clock alone, since leased reads trust it. Each process's is up to 8% fast or slow.
+    /// No fault holds this clock back, since leased reads trust it. Each process's is up to 8% fast or slow.
     fn uptime(&self) -> Duration {
-        self.executor.now() * (92 + (self.id * 7 % 17) as u32) / 100
+        let offset = self.executor.with(self.id, |tenant, _| tenant.uptime_offset).unwrap_or_default();
+        self.executor.now() * (92 + (self.id * 7 % 17) as u32) / 100 + offset
     }
 
     fn wall_micros(&self) -> i64 {

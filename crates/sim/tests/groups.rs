@@ -112,11 +112,16 @@ fn a_handover_keeps_the_sealed_logs_of_a_database_that_was_never_opened() {
     });
 }
 
+/// Whether the opening outlasts the move depends on the ids that are drawn, so it is played many times.
 #[test]
 fn a_database_that_is_being_opened_goes_with_its_group() {
+    (10..34).for_each(open_while_the_group_moves);
+}
+
+fn open_while_the_group_moves(restart_after: u32) {
     on_the_first_of(2, SECOND, async |cluster| {
         let names = create_neighbours(cluster, 1).await;
-        cluster.sleep(10 * SECOND).await;
+        cluster.sleep(restart_after * SECOND).await;
         restart(cluster).await;
         let manifest = cluster.traps.stall(Point::after(Verb::Get, "/shop/image/").by(0));
         let moves = async {

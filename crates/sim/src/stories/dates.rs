@@ -112,7 +112,11 @@ pub async fn a_node_whose_clocks_have_leapt_dates_nothing(cluster: &Cluster) -> 
     let mut session = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
     let order = "INSERT INTO d0.orders DEFAULT VALUES RETURNING extract(epoch FROM at)::bigint";
     session.query(order).await.map_err(|_| Halt::Astray)?;
-    cluster.jump_clocks(0, secs(1000), 0);
+    // Its timers are left alone, or it would give its peers up before it could send them anything.
+    cluster.process(0, |process| {
+        process.jump_uptime(secs(1000));
+        process.jump_clocks(Duration::ZERO, 1_000_000_000);
+    });
     let dated = session.query(order).await.ok().and_then(|answers| answers[0].rows[0].integer(0));
     if dated.is_some_and(|at| at > second(cluster) + 15) {
         return Err(Halt::Wrong(format!("an order of {} was dated {dated:?}", second(cluster))));
