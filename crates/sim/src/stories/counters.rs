@@ -81,9 +81,10 @@ pub async fn a_transaction_runs_again_after_its_setval(cluster: &Cluster) -> Ste
     ask(&mut other, "CREATE SEQUENCE s; CREATE TABLE t AS SELECT 0::int8 AS n; SELECT pg_advisory_lock(1)")
         .await?;
     let (value, is_repeatable) =
-        cluster.dice.pick(&[("100", true), ("nextval('s') + 99", true), ("99 + n", false)]);
+        cluster.dice.pick(&[("100", true), ("nextval('s') + 99", true), ("100 + n", false)]);
+    // Its UPDATE follows its draws, which would otherwise lock the row against the other session, as in PostgreSQL.
     let request = format!(
-        "UPDATE t SET n = n + 1 RETURNING n; SELECT setval('s', {value}) FROM t; SELECT nextval('s'); \
+        "SELECT setval('s', {value}) FROM t; SELECT nextval('s'); UPDATE t SET n = n + 1 RETURNING n; \
          SELECT pg_advisory_xact_lock(1); SELECT currval('s')"
     );
     let meanwhile = async {
