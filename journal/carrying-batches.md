@@ -89,4 +89,4 @@ A log that has over half of its 256 KiB in flight when it meets a queue is proba
 | Before | 197 to 293 | 2 | 227, 236, 249 |
 | After | 164 to 175 | 0 | 200, 238, 275 |
 
-**This only puts the second queue off, beyond the end of that test.** Over 100 s it shows no gain. The queue is still found too late, which stays an open bug. We have not tried remembering how much was in flight when it formed.
+**This only puts the second queue off, beyond the end of that test.** Over 100 s it shows no gain, and its worst run is worse. After a stall, a busy log on a wide link also goes 15 s longer without carrying, which we have not measured. The queue is still found too late, which stays an open bug. We have not tried remembering how much was in flight when it formed.

@@ -43,3 +43,11 @@ fn a_quiet_cluster_pays_for_few_requests() {
 fn carrying_gives_way_on_a_narrow_link() {
     forecast("--rate 5000 --seconds 15 --bandwidth 4MB", 250, 250);
 }
+
+/// The test above ends before the first rest does.
+#[test]
+#[ignore = "takes minutes, and only some seeds show it"]
+#[should_panic(expected = "in ms at p50/p99/p99.9")]
+fn known_bug_carrying_fills_a_narrow_link_again_after_its_rest() {
+    forecast("--rate 5000 --seconds 100 --bandwidth 4MB", 250, 250);
+}
