@@ -246,7 +246,9 @@ impl Watchdog {
                 delay if delay > slow => (&suspect.request, delay),
                 _ => return false,
             };
-            if self.host.now() - began >= limit {
+            // Our clock may only seem to race, and the heartbeats that would show that are stalled too.
+            let is_slow_by_any_clock = took >= (limit / 2).max(SLOW * Members::FASTEST_CLOCK);
+            if self.host.now() - began >= limit || is_slow_by_any_clock {
                 if !self.state.lock().complaints.contains_key(&Symptom::SlowRequests) {
                     tracing::warn!(trial = %request.key, ?delay, "our work has stalled");
                 }

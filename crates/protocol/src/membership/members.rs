@@ -44,7 +44,6 @@ const LONGEST_TERM: Duration = LEASE_TERM.saturating_mul(8);
 
 /// So many of our heartbeats show whether our clock races. They span a second, the unit of S3's dates, at 16 times the speed.
 const PACES: usize = 4;
-const FASTEST_CLOCK: u32 = 16;
 
 struct Watched {
     member: Member,
@@ -289,6 +288,9 @@ impl Members {
         self.speed_with_beats_every(BEAT_EVERY) > 1
     }
 
+    /// The most that [`Self::clock_speed`] gives.
+    pub const FASTEST_CLOCK: u32 = 16;
+
     /// About how many of our seconds make one of the bucket's. It is 1 unless our clock races. The waits for a slow bucket
     /// count too, but only the shortest, since the others may hold a jump.
     pub fn clock_speed(&self) -> u32 {
@@ -302,7 +304,7 @@ impl Members {
         let paces = &self.state.lock().paces;
         let (moved, waited) = (paces.iter().sum::<Duration>(), period * paces.len() as u32);
         let races = !moved.is_zero() && moved < waited * 3 / 5;
-        if races { (waited.div_duration_f32(moved).round() as u32).min(FASTEST_CLOCK) } else { 1 }
+        if races { (waited.div_duration_f32(moved).round() as u32).min(Self::FASTEST_CLOCK) } else { 1 }
     }
 
     /// Whether a lease's holder is dead. A node that we do not know may have just joined, so we list again
