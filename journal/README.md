@@ -302,6 +302,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [A starved node was suspected a turn or two late](bug-a-starved-node-was-suspected-late.md) | fixed |
 | failover | [While the bucket's clock stood still, two vanished nodes kept their databases for two minutes](bug-a-stopped-bucket-clock-kept-dead-nodes.md) | fixed |
 | failover | [A node that woke after it was replaced ran abandoned writes](bug-a-woken-node-ran-abandoned-writes.md) | fixed |
+| failover | [A young node thought that its clock raced, and was slow to complain](bug-a-young-node-thought-its-clock-raced.md) | fixed |
 | failover | [An owner whose creates all got 409 kept its databases](bug-conflicts-keep-a-stuck-owner.md) | fixed |
 | failover | [A cordoned owner hung in a handover, and was never replaced](bug-cordoned-owner-is-never-replaced.md) | fixed |
 | failover | [On a bucket that fails some requests, a stuck node kept its lease](bug-errors-kept-a-judge-from-its-verdict.md) | fixed |
