@@ -182,6 +182,8 @@ pub struct Locking {
     pub refused: Vec<Wanted>,
     /// A replay [keeps](replay) to the rows of its first run.
     pub keeps_rows: bool,
+    /// An earlier step [has](crate::Statement::has_drawn).
+    pub has_drawn: bool,
     pub findings: Option<Arc<parking_lot::Mutex<Findings>>>,
 }
 

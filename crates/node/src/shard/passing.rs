@@ -52,7 +52,8 @@ pub fn locking(shard: &Shard, part: &Part, goal: Goal, passing: Option<&Passing>
         }) as IsTaken
     });
     let refused = passing.map(|it| it.refused.clone()).unwrap_or_default();
-    Locking { listing, is_taken, refused, ..Locking::default() }
+    let has_drawn = part.earlier.iter().any(|it| it.statement.has_drawn());
+    Locking { listing, is_taken, refused, has_drawn, ..Locking::default() }
 }
 
 /// Whether work that has been done already may have touched what another transaction has locked by now.

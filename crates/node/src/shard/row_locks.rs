@@ -461,6 +461,14 @@ impl Holder {
         self.locks.state.lock().holders.get(&self.transaction).map_or(0, |(_, asked)| asked.len())
     }
 
+    /// Whether nobody else can change that row or table.
+    pub fn stops_writers_of(&self, wanted: &Wanted) -> bool {
+        let state = self.locks.state.lock();
+        let queues = [wanted.target, Target::Table(wanted.table)].map(|it| state.queues.get(&it));
+        let is_own = |it: &&Entry| it.by.transaction == self.transaction && it.is_held_by(it.by);
+        queues.into_iter().flatten().flatten().filter(is_own).any(|it| it.mode.stops_writers())
+    }
+
     /// What it has asked for from this step on.
     pub fn asked_since(&self, step: usize) -> Set<Target> {
         let state = self.locks.state.lock();

@@ -452,7 +452,15 @@ impl Runner {
                     part.course.stops_writers
                         && shard.row_locks_of(part).is_none_or(|holder| holder.count() == 0)
                 };
-                if goal == Goal::Commit && has_lost_locks() && ran.may_have_drawn_too_early(part) {
+                let lacks_lock = || {
+                    let holder = shard.row_locks_of(part);
+                    let is_held = |wanted| holder.as_ref().is_some_and(|it| it.stops_writers_of(&wanted));
+                    !ran.footprint.locks_before_draws().all(is_held)
+                };
+                if goal == Goal::Commit
+                    && ran.may_have_drawn_too_early(part)
+                    && (has_lost_locks() || lacks_lock())
+                {
                     return Err(Cause::Conflict.into());
                 }
                 if let Some(first) = ran.first_lock.take_if(|_| !part.keeps_locks(goal)) {

@@ -191,34 +191,116 @@ fn ledgers_stay_in_order_under_load_and_nobody_starves() {
 }
 
 #[test]
-#[should_panic(expected = "the last entry has an old balance")]
-fn known_bug_ids_do_not_follow_a_row_that_an_upsert_makes() {
+fn a_commit_that_meets_a_row_which_it_never_locked_keeps_no_earlier_id() {
+    let add = "UPDATE totals SET cents = cents + 1 WHERE account = 1";
+    let make = "INSERT INTO totals (account, cents) VALUES (1, 1)";
+    let forms = [
+        format!("{make} ON CONFLICT (account) DO UPDATE SET cents = totals.cents + 1"),
+        format!("DO $$ BEGIN {add}; IF NOT FOUND THEN {make}; END IF; END $$"),
+        "MERGE INTO totals USING (VALUES (1)) one (account) ON totals.account = one.account \
+        WHEN MATCHED THEN UPDATE SET cents = cents + 1 WHEN NOT MATCHED THEN INSERT (account, cents) VALUES (1, 1)"
+            .to_owned(),
+    ];
+    let keys =
+        ["account int PRIMARY KEY", "id uuid PRIMARY KEY DEFAULT gen_random_uuid(), account int UNIQUE"];
     on_three_nodes(async |cluster| {
-        let set_up = format!("{ENTRIES}; CREATE TABLE totals (id int PRIMARY KEY, cents int)");
+        let set_up = format!(
+            "{ENTRIES}; CREATE TABLE totals (n int); {}",
+            ENTRIES.replace("entries", "mill.public.entries")
+        );
         let (mut first, mut second) = two_after(cluster, &set_up).await;
-        let deposit = "BEGIN; INSERT INTO totals VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET cents = totals.cents + 1; \
-            INSERT INTO entries SELECT cents FROM totals";
-        assert_eq!(first.say(deposit).await, "");
-        behind(cluster, (&mut second, &format!("{deposit}; COMMIT")), (&mut first, "COMMIT")).await;
-        assert_ne!(first.say(LEDGER).await, "2 1 ", "the last entry has an old balance");
+        for (form, key) in forms.iter().flat_map(|it| keys.map(|key| (it, key))) {
+            for (entries, is_overtaken) in
+                [("entries", true), ("entries", false), ("mill.public.entries", true)]
+            {
+                let anew =
+                    format!("DROP TABLE totals; CREATE TABLE totals ({key}, cents int); DELETE FROM entries");
+                assert_eq!(first.say(&anew).await, "");
+                let enter = match entries {
+                    "entries" => "INSERT INTO entries SELECT cents FROM totals".to_owned(),
+                    _ => format!("INSERT INTO {entries} VALUES (0)"),
+                };
+                let (early, late) = match is_overtaken {
+                    true => (&mut first, &mut second),
+                    false => (&mut second, &mut first),
+                };
+                for client in [early, late] {
+                    assert_eq!(client.say(&format!("BEGIN; {form}; {enter}")).await, "");
+                }
+                let told = [second.say("COMMIT").await, first.say("COMMIT").await, first.say(LEDGER).await];
+                let expected = match (entries, is_overtaken) {
+                    ("entries", true) => ["", "40001", "1 "],
+                    ("entries", false) => ["", "", "1 2 "],
+                    _ => ["", "40001", ""],
+                };
+                assert_eq!(told, expected, "{form} with {key}, and {entries}");
+            }
+        }
     });
 }
 
 #[test]
-#[should_panic(expected = "the last entry has an old balance")]
-fn known_bug_ids_do_not_follow_an_update_in_the_with_of_a_whole_transaction() {
+fn a_write_that_draws_as_it_works_out_its_row_locks_that_row() {
+    let stamp = "nextval('entries_id_seq')";
+    let set_up = format!(
+        "{ENTRIES}; CREATE TABLE totals (id int PRIMARY KEY, cents int, stamp int, kind text); {}; {}; \
+        CREATE TRIGGER a BEFORE UPDATE ON totals FOR EACH ROW WHEN (NEW.kind = 'early') EXECUTE FUNCTION early(); \
+        CREATE TRIGGER b AFTER UPDATE ON totals FOR EACH ROW WHEN (NEW.kind = 'set') EXECUTE FUNCTION late()",
+        function("early()", "trigger", "INSERT INTO entries VALUES (NEW.cents); RETURN NEW"),
+        function("late()", "trigger", "INSERT INTO entries VALUES (NEW.cents, NEW.stamp); RETURN NEW"),
+    );
+    let add = "UPDATE totals SET cents = cents + 1";
+    let forms = [
+        format!("WITH added AS ({add} RETURNING cents) INSERT INTO entries SELECT cents FROM added"),
+        format!("{add}, kind = 'early'"),
+        format!("{add}, kind = 'set', stamp = {stamp}"),
+        format!(
+            "INSERT INTO totals VALUES (1) ON CONFLICT (id) DO UPDATE SET cents = totals.cents + 1, kind = 'set', stamp = {stamp}"
+        ),
+    ];
     on_three_nodes(async |cluster| {
-        let (mut first, mut second) = two_after(cluster, ENTRIES).await;
+        let (mut first, mut second) = two_after(cluster, &set_up).await;
         let mut holder = Client::new(cluster, 0).await;
-        holder.say("SELECT pg_advisory_lock(1)").await;
-        let quick =
-            format!("WITH added AS ({ADD} RETURNING cents) INSERT INTO entries SELECT cents FROM added");
-        let slow = format!("BEGIN; {quick}; SELECT pg_advisory_xact_lock(1); COMMIT");
-        let overtake = async {
-            cluster.sleep(SECOND).await;
-            behind(cluster, (&mut second, &quick), (&mut holder, "SELECT pg_advisory_unlock(1)")).await
-        };
-        futures::join!(first.say(&slow), overtake);
-        assert_ne!(first.say(LEDGER).await, "102 101 ", "the last entry has an old balance");
+        let anew = "DELETE FROM entries; DELETE FROM totals; INSERT INTO totals VALUES (1, 0)";
+        for form in &forms {
+            for rival in [form.clone(), format!("BEGIN; {form}; SELECT pg_advisory_xact_lock(2); COMMIT")] {
+                assert_eq!(first.say(anew).await, "");
+                assert_eq!(first.say(&format!("BEGIN; {form}")).await, "");
+                assert_eq!(behind(cluster, (&mut second, &rival), (&mut first, "COMMIT")).await, ["", ""]);
+                assert_eq!(first.say(LEDGER).await, "1 2 ", "{rival}, beside an open transaction");
+
+                assert_eq!(first.say(anew).await, "");
+                holder.say("SELECT pg_advisory_lock(1)").await;
+                let slow = format!("BEGIN; {form}; SELECT pg_advisory_xact_lock(1); COMMIT");
+                let overtake = async {
+                    cluster.sleep(SECOND).await;
+                    behind(cluster, (&mut second, &rival), (&mut holder, "SELECT pg_advisory_unlock(1)"))
+                        .await
+                };
+                assert_eq!(
+                    futures::join!(first.say(&slow), overtake),
+                    (String::new(), ["".into(), "t".into()])
+                );
+                assert_eq!(first.say(LEDGER).await, "1 2 ", "{rival}, beside a whole transaction");
+            }
+        }
+    });
+}
+
+#[test]
+fn a_draw_that_comes_before_a_change_does_not_lock_it() {
+    let set_up = format!(
+        "{ENTRIES}; CREATE TABLE totals (id serial, account int UNIQUE, cents int); INSERT INTO totals VALUES (0, 1, 0); {}; \
+        CREATE TRIGGER add AFTER INSERT ON entries FOR EACH ROW EXECUTE FUNCTION add()",
+        function("add()", "trigger", "UPDATE totals SET cents = cents + 1; RETURN NEW"),
+    );
+    let upsert = "INSERT INTO totals (account) VALUES (1) ON CONFLICT (account) DO UPDATE SET cents = totals.cents + 1";
+    on_three_nodes(async |cluster| {
+        let (mut first, mut second) = two_after(cluster, &set_up).await;
+        for form in ["INSERT INTO entries VALUES (1), (2)", upsert] {
+            assert_eq!(first.say(&format!("BEGIN; {form}")).await, "");
+            assert_eq!(second.say(&format!("SET LOCAL lock_timeout = 100; {form}")).await, "", "{form}");
+            assert_eq!(first.say("COMMIT").await, "", "{form}");
+        }
     });
 }

@@ -71,7 +71,7 @@ impl Footprint {
     }
 
     pub(crate) fn size_in_bytes(&self) -> usize {
-        (self.listed.len() + self.changes.rows.len()) * size_of::<Wanted>()
+        (self.listed.len() + self.changes.rows.len() + self.changes.locked.len()) * size_of::<Wanted>()
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -109,7 +109,7 @@ impl Footprint {
     pub(crate) fn report(&mut self, of_run: &mut Self, ends_transaction: bool) {
         if self.is_of_steps && !ends_transaction {
             self.listed.share();
-            self.changes.rows.share();
+            self.changes.share();
             *of_run = self.clone();
         } else if self.is_of_steps || of_run.is_empty() {
             *of_run = mem::take(self);

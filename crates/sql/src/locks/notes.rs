@@ -90,6 +90,8 @@ pub(crate) struct Query {
     has_read: bool,
     /// It fails at its end, since this lock was not to be had.
     refused: Option<Wanted>,
+    /// [`Changes::lockings`] when it began to work out its changes.
+    lockings: u32,
 }
 
 /// Where a block with handlers began.
@@ -163,7 +165,7 @@ impl Notes {
 
     pub fn begin_block(&mut self) -> Mark {
         self.own.undone.get_or_insert_default();
-        self.footprint.changes.rows.share();
+        self.footprint.changes.share();
         Mark(self.own.wanted.len(), self.new_rows.clone(), self.footprint.changes.clone())
     }
 
@@ -245,6 +247,7 @@ impl Notes {
     pub fn begin_plan(&mut self, plan: &Plan, text: u64, arguments: &[Value]) {
         self.own.has_probed |= plan.probes_locks;
         self.own.query.text = text;
+        self.begin_changes();
         self.follow_query(plan, text, arguments);
         // The lock on a definition follows that on its relation.
         for locks in plan.table_locks.chunk_by(|_, next| next.table == DEFINITIONS) {
@@ -252,6 +255,19 @@ impl Notes {
                 locks.iter().for_each(|&lock| self.want(lock));
             }
         }
+    }
+
+    /// What the query has drawn so far has no bearing on the rows that it goes on to change.
+    pub fn begin_changes(&mut self) {
+        self.own.query.lockings = self.footprint.changes.lockings;
+    }
+
+    pub(super) fn has_query_drawn(&self) -> bool {
+        self.own.query.lockings != self.footprint.changes.lockings
+    }
+
+    pub(super) fn is_replay(&self) -> bool {
+        self.own.replay.is_some()
     }
 
     pub fn want(&mut self, mut wanted: Wanted) {
@@ -318,7 +334,7 @@ impl Notes {
     }
 
     pub fn heeds_changes(&self) -> bool {
-        self.locks_changes() || self.keeps_locks() && !self.footprint.is_full()
+        self.locks_changes() || self.follows_changes() && !self.footprint.is_full()
     }
 
     /// Whether a write must show each row that it changes.
@@ -427,7 +443,7 @@ impl Notes {
             .map(|mode| Wanted { target, ..Wanted::on_table(table, mode, IfLocked::Wait) });
             // COMMIT must know that it has changed the row, and not only locked it.
             self.footprint.add(blind);
-            if !is_read_back {
+            if !is_read_back || self.is_replay() {
                 self.note_blind_change(blind);
             }
             self.want_for_change(if is_read_back { seen } else { blind });

@@ -455,6 +455,10 @@ impl Changer<'_> {
         let (table, clause) = (&progress.write.table, progress.write.on_conflict());
         let mut reported = Ok(());
         if let (Some(clause), Change::Insert(proposed)) = (clause, &mut change) {
+            // PostgreSQL draws the proposed row's id before it locks the row in its way.
+            if progress.later.is_none() {
+                self.runner.connection.context().locks.begin_changes();
+            }
             let Some(resolved) =
                 self.resolve(progress.write, table, clause, std::mem::take(proposed), &progress.affected)?
             else {

@@ -188,6 +188,10 @@ enum Given {
 }
 
 impl Grants {
+    pub fn has_values(&self) -> bool {
+        self.given.iter().any(|it| matches!(it.given, Given::Values { .. }))
+    }
+
     pub fn none(transaction: u64) -> Self {
         Self { transaction, given: Vec::new(), known: Positions::default(), took: None }
     }

@@ -345,7 +345,7 @@ fn draw(context: &mut Context, id: Id) -> Result<i64> {
     let (counter, era) = (*counters.get(sequence.id), counters.era);
     let has_run_out = counters.lack.has_run_out(&counter);
     if let Some(grants) = counters.grants_for(&counter) {
-        context.locks.lock_changes();
+        context.locks.before_draw();
         if let Some(value) = grants.draw(&counter).filter(|_| !has_run_out) {
             let is_overtaken = counter.last.cmp(&value) == sequence.increment.cmp(&0);
             context.locks.footprint.note_grant(id, is_overtaken);
