@@ -205,7 +205,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A claim through a join conflicted, and other claims stored wrong bills](bug-a-claim-through-a-join-conflicts.md) | open |
 | committing | [A payment was refused for 20 s beside large transactions](bug-a-payment-kept-depending-on-aborted-ones.md) | open |
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
-| committing | [Ids do not follow an upsert, or an UPDATE in a WITH](bug-ids-do-not-follow-an-upsert-or-a-with.md) | open |
 | committing | [Locks missed rows, and waits for them failed](bug-locks-missed-rows-and-waits-failed.md) | open |
 | committing | [Refusals and delays that came with other fixes](bug-new-refusals-after-fixes.md) | open |
 | committing | [Readers that write elsewhere halve a writer's commits](bug-readers-halve-a-writers-commits.md) | open |
@@ -265,6 +264,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [clock_timestamp() conflicted with itself](bug-clock-timestamp-conflicted-with-itself.md) | fixed |
 | committing | [Some definitions freed locked rows](bug-definitions-freed-locked-rows.md) | fixed |
 | committing | [First locks jammed the busiest databases](bug-first-locks-jammed-the-busiest-databases.md) | fixed |
+| committing | [Ids do not follow an upsert, or an UPDATE in a WITH](bug-ids-do-not-follow-an-upsert-or-a-with.md) | fixed |
 | committing | [The fixes for refused workers let a replay miss free rows](bug-looser-replays-missed-free-rows.md) | fixed |
 | committing | [Losing the only copy of a decision undid a payment, or halved it](bug-one-copy-of-a-decision-was-not-enough.md) | fixed |
 | committing | [Payments missed every deadline beside a node that was a little slow](bug-payments-miss-their-deadline-beside-a-slow-node.md) | fixed |
@@ -727,6 +727,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | speed | [Runs with large data, overload and restarts](runs-at-scale.md) | done |
 | speed | [Month-end on one machine: the highest rate, latency and cost](runs-on-one-machine.md) | done |
 | speed | [Runs on separate machines](runs-on-separate-machines.md) | done |
+| speed | [Steady owners on sixteen machines](steady-owners-on-sixteen-machines.md) | done |
 | speed | [Every run of `suite`: hard cases, and PostgreSQL](suite.md) | done |
 | speed | [Format 12's figures beside 0.1.0](the-figures-of-format-12.md) | done |
 | speed | [What the fixes at the edges cost the month-end run](what-the-edge-fixes-cost.md) | done |

@@ -225,15 +225,16 @@ async fn redefine_across_a_rewind(cluster: &Cluster, stops_the_payment: bool) ->
     }
 }
 
-/// COMMIT runs the first statement again, finds the ticket numbered by another, and draws nothing.
+/// COMMIT runs the first statement again, finds that another has put a number aside for the ticket, and draws nothing.
 pub async fn a_replay_draws_less_than_currval_has_told(cluster: &Cluster) -> Step {
     let create = "CREATE DATABASE shop; CREATE SEQUENCE shop.numbers; \
-                  CREATE TABLE shop.tickets AS SELECT NULL::int8 AS n; CREATE TABLE shop.letters (n int8)";
+                  CREATE TABLE shop.tickets AS SELECT NULL::int8 AS n; CREATE TABLE shop.letters (n int8); \
+                  CREATE TABLE shop.aside (n int8)";
     cluster.insist(create).await?;
-    let number = "UPDATE tickets SET n = coalesce(n, nextval('numbers'))";
+    let number = "UPDATE tickets SET n = coalesce((SELECT n FROM aside), nextval('numbers'))";
     let mut clerk = cluster.log_in_to(0, "shop").await.map_err(|_| Halt::Astray)?;
     clerk.query(&format!("BEGIN; {number}")).await.map_err(|_| Halt::Astray)?;
-    cluster.insist(&format!("SET search_path = shop; {number}")).await?;
+    cluster.insist("SET search_path = shop; INSERT INTO aside VALUES (nextval('numbers'))").await?;
     // It should be told to retry.
     let _ = clerk.query("INSERT INTO letters VALUES (currval('numbers')); COMMIT").await;
     match &*cluster.insist("SELECT count(*) FROM shop.letters WHERE n NOT IN (TABLE shop.tickets)").await? {
