@@ -274,6 +274,7 @@ fn names_stranger(text: &str, tokens: &[Token]) -> bool {
         (_, next) => next == Some(Kind::Open),
     };
     (1..tokens.len()).any(|at| may_be_stranger(text, &tokens[at]) && may_be_one(at) && is_stranger(at))
+        || tokens.array_windows().any(|three| calls_keyword(text, three))
 }
 
 /// A few of the words that the scanner looks for are free to be names.
@@ -285,6 +286,33 @@ fn may_be_stranger(text: &str, token: &Token) -> bool {
     ) || token.text(text).eq_ignore_ascii_case("set")
 }
 
+/// A word such as `second` or `filter` belongs to the grammar only after certain others. Where a value begins, it names a function.
+fn calls_keyword(text: &str, [before, word, next]: &[Token; 3]) -> bool {
+    use Keyword::{
+        BeforeTable, BeforeValue, Clause, Delete, Distinct, Drop, FrameBound, From, Insert, Join, Like,
+        Merge, On, Recursive, Select, Sized, Update,
+    };
+    let is_among =
+        |token: &Token, words: &[&str]| words.iter().any(|it| token.text(text).eq_ignore_ascii_case(it));
+    let is_keyword = || match word.kind {
+        Kind::Word(
+            BeforeTable | Delete | Drop | FrameBound | Insert | Merge | Recursive | Sized | Update,
+        ) => true,
+        _ => {
+            is_among(word, &["double", "over", "filter", "materialized", "by", "escape", "zone", "operator"])
+        }
+    };
+    let begins_value = || match before.kind {
+        Kind::Operator | Kind::Open | Kind::OpenBracket | Kind::Comma => true,
+        Kind::Word(BeforeTable | BeforeValue | Clause | Distinct | From | Join | Like | On | Select) => true,
+        _ => is_among(before, &["by", "case"]),
+    };
+    next.kind == Kind::Open && is_keyword() && begins_value() && {
+        let name = cursor::name(text, word);
+        values::quote_identifier(&name) == name && Type::from_name(&name).is_none()
+    }
+}
+
 /// Whether it may call a function that is not PostgreSQL's own.
 fn calls_stranger(text: &str, tokens: &[Token]) -> bool {
     tokens.array_windows().any(|[before, name, next]| {
@@ -294,7 +322,7 @@ fn calls_stranger(text: &str, tokens: &[Token]) -> bool {
             && !["in", "any", "all", "coalesce", "over", "filter"]
                 .iter()
                 .any(|it| name.text(text).eq_ignore_ascii_case(it))
-    })
+    }) || tokens.array_windows().any(|three| calls_keyword(text, three))
 }
 
 /// Has the session supply what the words of a DO suggest that it needs. Returns whether it may call `setval`.
