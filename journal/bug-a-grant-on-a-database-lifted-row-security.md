@@ -16,8 +16,21 @@ An independent test of 0.2.0, run by a model, began as most guides to PostgreSQL
 
 `postgres` is now listed as an owner too, for such tables alone. 0.2.0 reads that entry, and drops it at its next definition. So the rule is sure only once an upgrade is finished.
 
-**Tables that 0.2.0 gave row security** cannot tell us who made them. To bind their merchants would silently hide rows from every program that follows that release's manual, and to refuse them would stop those programs.
-They stay the whole database's until they are given an owner, which the changelog says to do.
+## Tables that 0.2.0 gave row security
+
+They cannot tell us who made them. At first they stayed the whole database's until they were given an owner, and the changelog said to do that. But a note does not close a leak.
+
+| Option | Outcome |
+|---|---|
+| Bind every role with `CREATE` | It silently hides all rows from the merchant in that release's own example |
+| Refuse them all | It stops that merchant, and every application that the policies were meant to bind |
+| **Go by whom the policies and grants name** | Chosen |
+
+Policies that name only clerks are that example, so the merchant stays free. A policy for `PUBLIC` on a table that nobody is granted can be meant only for roles with a grant on the database, so they are bound. So are they if a policy or a grant names one of them.
+A policy for `PUBLIC` on a table that clerks are granted could be either, and gets 42501 with a hint. A definition that would move a table from one kind to another records an owner.
+
+Two guesses can be wrong. An administrator's table whose policies name only clerks is stored exactly as the example is, and stays open to roles with `ALL`, as a table without row security is.
+And a merchant's table with a policy for `PUBLIC`, meant for roles with `SELECT ON DATABASE`, now binds that merchant. The test is `row_security_of_the_last_release_binds_roles_with_all_on_the_database`, on a bucket that 0.2.0 wrote.
 
 ## The ways round a policy
 

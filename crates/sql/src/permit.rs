@@ -160,6 +160,14 @@ pub fn check(connection: &Connection, demands: &Demands, writes: bool) -> Result
     if demands.writes_ledger && !ledger(&context.catalog).is_some_and(|it| context.may_change_ledger(it.id)) {
         return Err(ledger_denied());
     }
+    for rule in demands.row_rules.iter().filter(|rule| rule.policies.is_some()) {
+        let table = context.catalog.table(rule.table);
+        if authority.through(rule.through).may_be_owner_of(table) {
+            return Err(denied(&context.catalog, DENIED, table.id)
+                .with_detail("It got row security under a release that did not record who made it, so its policies may not be meant for this role.")
+                .with_hint("Have the administrator run ALTER TABLE ... OWNER TO this role to free it, or OWNER TO postgres to bind it."));
+        }
+    }
     let is_bound = |rule: &&RowRule| rule.policies.is_some() || context.may_not_borrow_past(rule.table);
     match demands.row_rules.iter().find(is_bound) {
         Some(rule) if context.settings.as_ref().is_some_and(|it| it.wants_every_row) => fail!(

@@ -52,3 +52,53 @@ async fn drop_role_finds_what_an_earlier_build_gave_the_role() -> Result<()> {
     }
     Ok(())
 }
+
+/// `make_policies_sample` says who made each table. Its policy shows 5 of its 12 cents.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn row_security_of_the_last_release_binds_roles_with_all_on_the_database() -> Result<()> {
+    const DENIED: &str = "ERROR 42501";
+    let sample = Sample::unpack("policies", "live").await?;
+    sample.start().await?;
+    let sums = async |table: &str, expected: [&str; 3]| {
+        for (user, sum) in ["postgres", "merchant", "app"].into_iter().zip(expected) {
+            let query = format!("SELECT sum(cents) FROM {table}");
+            assert_eq!(sample.ask(user, "shop", &[&query]).await, sum, "{user}: {query}");
+        }
+    };
+    let run = async |user, query, answer| {
+        assert_eq!(sample.ask(user, "shop", &[query]).await, answer, "{user}: {query}")
+    };
+    for is_finished in [false, true] {
+        if is_finished {
+            crate::finish_upgrade(&sample).await?;
+        }
+        sums("for_all", ["12", "5", "5"]).await;
+        sums("for_app", ["12", "NULL", "5"]).await;
+        sums("for_nobody", ["12", "NULL", "NULL"]).await;
+        sums("granted_to_app", ["12", "5", "5"]).await;
+        sums("for_clerk", ["12", "12", "12"]).await;
+        sums("unclear", ["12", DENIED, DENIED]).await;
+        run("clerk", "SELECT sum(cents) FROM unclear", "5").await;
+        for way_round in [
+            "ALTER TABLE for_all DISABLE ROW LEVEL SECURITY",
+            "ALTER TABLE for_all OWNER TO app",
+            "ALTER TABLE unclear OWNER TO app",
+            "ALTER POLICY own ON for_all TO clerk",
+            "DROP POLICY own ON for_app",
+            "CREATE POLICY mine ON for_nobody TO clerk USING (true)",
+            "UPDATE unclear SET cents = 0",
+        ] {
+            run("app", way_round, DENIED).await;
+        }
+    }
+    // No change of policies opens a table, or shuts out the role that makes it.
+    run("postgres", "ALTER POLICY own ON for_all TO clerk", "").await;
+    sums("for_all", ["12", "NULL", "NULL"]).await;
+    run("postgres", "GRANT SELECT ON for_nobody TO clerk", "").await;
+    sums("for_nobody", ["12", "NULL", "NULL"]).await;
+    run("merchant", "ALTER POLICY own ON for_clerk TO PUBLIC", "").await;
+    sums("for_clerk", ["12", "12", "5"]).await;
+    run("postgres", "ALTER TABLE unclear OWNER TO merchant", "").await;
+    sums("unclear", ["12", "12", "5"]).await;
+    Ok(())
+}

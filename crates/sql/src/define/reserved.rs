@@ -163,6 +163,31 @@ impl Definer<'_> {
             && (is_ledger || heir.is_superuser() && is_secured())
     }
 
+    /// The policies and grants of a table that has no [owner on record](Authority::is_owner_of) say whose it is. A change of them
+    /// must not open it, put it in doubt, or shut out the role that makes that change.
+    fn settle_ownerless(&mut self) {
+        let earlier = self.runner.connection.context().rights.clone();
+        let earlier = earlier.as_deref().unwrap_or(Rights::NONE);
+        for old in
+            self.before.tables.iter().filter(|it| it.has_row_security && !earlier.owners.contains_key(&it.id))
+        {
+            let is_ownerless = |new: &&Table| {
+                new.id == old.id && new.has_row_security && !self.rights.owners.contains_key(&new.id)
+            };
+            let Some(new) = self.catalog.tables.iter().find(is_ownerless) else { continue };
+            if earlier.binds_only_lesser_roles(old) {
+                if !self.rights.binds_only_lesser_roles(new) && !self.is_trusted() {
+                    self.rights.set_owner(new.id, &self.actor);
+                }
+            } else if self.rights.binds_only_lesser_roles(new)
+                || self.rights.is_shared_only_with_lesser_roles(new)
+                    && !earlier.is_shared_only_with_lesser_roles(old)
+            {
+                self.rights.set_owner(new.id, Actor::ADMINISTRATOR);
+            }
+        }
+    }
+
     /// Gives an owner to what the definition has made reserved.
     pub(super) fn settle_reserved(&mut self) -> Result<()> {
         let (connection, is_trusted) = (self.runner.connection, self.is_trusted());
@@ -181,6 +206,7 @@ impl Definer<'_> {
                 self.rights.set_owner(table.id, &owner);
             }
         }
+        self.settle_ownerless();
         if let Some(new) = ledger(&self.catalog) {
             let is_new = ledger(self.before).is_none_or(|it| it.id != new.id);
             if is_new && !is_trusted {

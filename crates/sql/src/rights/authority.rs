@@ -89,12 +89,26 @@ impl<'a> Authority<'a> {
     }
 
     /// For row security, CREATE on the database is not enough. But a table that was given it before format 14 may have no
-    /// owner on record, and is then still the whole database's.
+    /// owner on record. It counts as this role's only if its policies are all for others, who lack CREATE.
     pub fn is_owner_of(self, table: &Table) -> bool {
         match self.rights.owners.get(&table.id) {
             Some(&owner) => self.actor.answers_to(owner),
-            None => self.actor.owns_database(),
+            None => {
+                self.actor.is_superuser()
+                    || self.actor.owns_database()
+                        && self.rights.binds_only_lesser_roles(table)
+                        && !self.rights.bound_roles(table).any(|role| self.actor.answers_to(role))
+            }
         }
+    }
+
+    /// Whether such a table may as well be this role's as the administrator's: it was shared with roles that lack CREATE, and
+    /// its policies may be meant only for those. To free this role could leak rows, and to bind it could silently hide its own.
+    pub fn may_be_owner_of(self, table: &Table) -> bool {
+        !self.rights.owners.contains_key(&table.id)
+            && !table.forces_row_security
+            && self.actor.owns_database()
+            && self.rights.is_shared_only_with_lesser_roles(table)
     }
 
     pub fn held(self, object: Id, kind: Kind) -> Allowed {

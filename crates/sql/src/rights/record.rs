@@ -163,6 +163,29 @@ impl Rights {
         self.audiences.get(&policy).map_or(&[EVERYONE], |roles| roles)
     }
 
+    pub fn bound_roles(&self, table: &Table) -> impl Iterator<Item = RoleKey> {
+        table.policies.iter().flat_map(|policy| self.audience(policy.id)).copied()
+    }
+
+    fn has_create(&self, role: RoleKey) -> bool {
+        role != EVERYONE && self.role(role).owns_database()
+    }
+
+    /// Whether it has policies, and they name only roles that lack CREATE on the database.
+    pub fn binds_only_lesser_roles(&self, table: &Table) -> bool {
+        !table.policies.is_empty()
+            && self.bound_roles(table).all(|role| role != EVERYONE && !self.has_create(role))
+    }
+
+    /// Whether it has grants, and neither those nor its policies name a role that has CREATE on the database.
+    pub fn is_shared_only_with_lesser_roles(&self, table: &Table) -> bool {
+        let lists = self.lists.range((table.id, WHOLE)..=(table.id, u16::MAX));
+        let grantees =
+            lists.flat_map(|(_, list)| &list.0).map(|it| it.0).filter(|&role| role != ADMINISTRATOR);
+        grantees.clone().next().is_some()
+            && !grantees.chain(self.bound_roles(table)).any(|role| self.has_create(role))
+    }
+
     /// Forgets what the catalog no longer has, and the roles that nothing names.
     pub fn sweep(&mut self, catalog: &Catalog) {
         let policies = catalog.tables.iter().flat_map(|table| &table.policies).map(|policy| policy.id);
