@@ -4,7 +4,7 @@ Kind: bug. Area: sql. Status: open.
 
 It was listed as a limit of [moving oids by a hash](bug-the-oid-of-a-type-was-read-in-another-merchant.md). An independent reading of a3d88760, by a model, called it a wrong answer.
 
-**Test.** `known_bug_an_oid_that_was_shown_is_taken_for_what_it_meant_then`.
+**Test.** `known_bug_an_oid_that_was_described_is_taken_for_a_drivers_lookup`.
 
 ## What was mended
 
@@ -13,11 +13,15 @@ A session remembers the types that it has described, and took a number for such 
 
 An oid from another connection was taken for one of any database that the session had met, if it fell in that one's range. A session now remembers the oids that results have shown it, up to 2,048.
 For any other, unless the query names a schema, it lists the databases and asks each whose range may hold the oid. That is about one among 40,000. If one has it, the query is refused:
-`an_oid_from_another_connection_is_not_taken_for_that_of_an_overlapping_range`. So `\d` and a driver's lookups cost no more than before, and are never refused for this.
+`an_oid_from_another_connection_is_not_taken_for_that_of_an_overlapping_range`.
+
+An oid that had been shown was then still trusted, wherever the path led. No byte tells such a query from `\d`, so both now get that check, unless the path leads to the database that showed it: `an_oid_that_was_shown_is_not_taken_for_what_it_meant_then`.
+So each of `\d m1.t`'s queries lists the databases, and with 40,000 ranges of 300 oids about one table in forty is refused until the path is set.
 
 ## What is left
 
-The connection has been shown a number for one merchant's object, and is then given the same number for another's, with nothing to name that merchant. No byte that the client sends tells this from `\d`.
+Two cases are still trusted. A driver looks up the types and columns that a description has just named, and a tool with a path asks about the oids that it got there. Neither can be told from a query by the same number from another connection.
+To refuse them would shut some merchants out of their drivers or migrations for good. Only ranges that cannot overlap would mend both.
 
 These were worked out on paper, and none was built.
 

@@ -101,7 +101,12 @@ impl<B: Backend> Session<'_, B> {
                 Oid::Moved(oid) => {
                     statement.naming.session.iter_mut().for_each(|session| session.oids.push(oid));
                     let origin = self.origins.of_moved(oid, found.as_ref().unwrap_or(&routed));
-                    if !is_named && origin.is_some_and(|it| !self.origins.has_shown(it, oid)) {
+                    let asks_of_columns = query.template.contains("attnum");
+                    if !is_named
+                        && origin.is_some_and(|it| {
+                            !self.origins.vouch_for(it, oid, *it == routed, asks_of_columns)
+                        })
+                    {
                         unseen.push(oid);
                     }
                     (oid, origin)

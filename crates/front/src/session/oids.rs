@@ -100,12 +100,14 @@ impl Origins {
         }
     }
 
-    /// Whether the client has had this oid from that database, on this connection.
-    pub fn has_shown(&self, database: &Arc<str>, oid: u32) -> bool {
+    /// Whether a query by this oid is sure to mean `database`, though another may have the same number. That is so for a driver
+    /// that looks up what has been described to it, and for a client that was shown the oid there and whose path leads there.
+    pub fn vouch_for(&self, database: &Arc<str>, oid: u32, is_on_path: bool, asks_of_columns: bool) -> bool {
+        let is_described =
+            self.described_tables.contains(&oid) && self.described.iter().flatten().any(|it| it == database);
         self.givers(oid).any(|giver| giver == database)
-            || self.shown.contains(&key(database, oid))
-            || self.described_tables.contains(&oid)
-                && self.described.iter().flatten().any(|it| it == database)
+            || is_described && (is_on_path || asks_of_columns)
+            || is_on_path && self.shown.contains(&key(database, oid))
     }
 
     /// Gives the types and tables of a database's own the oids that the client knows them by.

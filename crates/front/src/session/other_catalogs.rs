@@ -38,7 +38,7 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
-    /// For moved oids that lie in the range of `database`, but that this connection has not been shown. They may have come
+    /// For moved oids that lie in the range of `database`, with nothing to say that they are from there. They may have come
     /// from another, whose range overlaps it.
     pub(super) async fn check_oids_are_from(&mut self, database: &Arc<str>, unseen: &[u32]) -> Result<()> {
         for rival in self.other_databases(database).await? {

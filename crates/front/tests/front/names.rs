@@ -320,7 +320,7 @@ async fn an_oid_from_another_connection_is_not_taken_for_that_of_an_overlapping_
         format!("SELECT relname FROM pg_class WHERE oid = {oid}")
     };
     let others = by_oid(format!("{other}.of_{other}")).await;
-    check(&pool, &[(&others, &format!("of_{other}"))]).await;
+    check(&pool, &[(&others, REFUSED)]).await;
     let more = by_oid(format!("{one}.more")).await;
     for meeting in [
         format!("SET search_path = {one}"),
@@ -338,14 +338,34 @@ async fn an_oid_from_another_connection_is_not_taken_for_that_of_an_overlapping_
 }
 
 #[tokio::test]
-#[should_panic(expected = "SELECT relname")]
-async fn known_bug_an_oid_that_was_shown_is_taken_for_what_it_meant_then() {
+async fn an_oid_that_was_shown_is_not_taken_for_what_it_meant_then() {
+    let (server, pool) = platform().await;
+    let [one, other] = twins(&pool).await;
+    let oid = ask(&pool, &format!("SELECT '{other}.of_{other}'::regclass::oid")).await;
+    let by_oid = format!("SELECT relname FROM pg_class WHERE oid = {oid}");
+    for showing in
+        [format!("SELECT '{one}.of_{one}'::regclass::oid"), format!("SELECT a FROM {one}.of_{one}")]
+    {
+        let second = log_in(&server, "postgres", "secret", "postgres").await.unwrap();
+        ask(&second, &showing).await;
+        check(
+            &second,
+            &[(&by_oid, REFUSED), (&format!("SET search_path = {one}"), ""), (&by_oid, &format!("of_{one}"))],
+        )
+        .await;
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "SELECT attrelid")]
+async fn known_bug_an_oid_that_was_described_is_taken_for_a_drivers_lookup() {
     let (server, pool) = platform().await;
     let [one, other] = twins(&pool).await;
     let oid = ask(&pool, &format!("SELECT '{other}.of_{other}'::regclass::oid")).await;
     let second = log_in(&server, "postgres", "secret", "postgres").await.unwrap();
-    ask(&second, &format!("SELECT '{one}.of_{one}'::regclass::oid")).await;
-    check(&second, &[(&format!("SELECT relname FROM pg_class WHERE oid = {oid}"), REFUSED)]).await;
+    ask(&second, &format!("SELECT a FROM {one}.of_{one}")).await;
+    let lookup = format!("SELECT attrelid::regclass FROM pg_attribute WHERE attrelid = {oid} AND attnum = 1");
+    check(&second, &[(&lookup, REFUSED)]).await;
 }
 
 #[tokio::test]
