@@ -13,6 +13,8 @@ Each path unpacked them by hand, and some forgot. A function that raised 40001 i
 | What a run did to its session | `Effects`, for an answer, a failed statement and COMMIT alike. `Session::take_effects` names every field |
 | What a run lacks | `Stop::Asks`, then `Refusal::Asks`. Nothing is appended, and no bucket round trip is waited for |
 | The session's cursors | `View`, sent only if it is not blank |
+| The session as it is at COMMIT | `Statement::commit`, for each database whose deferred triggers could tell the difference |
+| What SKIP LOCKED came to and passed over | `Answer::searches` |
 
 **The halt rides on the error.** The first plan was an enum in the backend's results. But a conflict also comes from a description, a window or a list of databases, and passes through dozens of `?` on its way to the one place that runs a transaction again. The halt fits in the error's padding.
 
@@ -24,6 +26,11 @@ The cost: the old notices' order is rebuilt from the command. If a client's defi
 **In format 13 a question is still an error.** At first the owner was to stop in both formats, and spell the refusal for old peers. But an old session finds the database to audit by counting the answers before the error, and a refusal has none. So the engine fails as before, and a new gateway turns that into the refusal.
 
 **A stopped COMMIT runs its statements as steps, and then commits.** That reuses the one loop that supplies steps, and it also audits a definition that was sent with COMMIT, which used to get 0A000.
+
+**One loop meets needs,** for steps, whole transactions and a procedure's transactions: `Session::meet_needs`. The audit is one need among the rest.
+A whole transaction that needs settings, draws or temporary tables still goes back to its first message, since those decide whether it can be sent whole, and what goes with its COMMIT.
+
+**Searches are not among the effects.** The session never sees them, and a step that has only searched would have paid for a box and lost its quick paths. As fake locks they could also stand first among a replay's locks, and hide a later step's real one.
 
 **Cursors that the session has not heard of.** `SELECT opened(1); SELECT opened(2)` is one batch. The owner notes the first cursor on the transaction's image, so that a rollback drops it. Each view counts the answers with cursors that its session has heard, and a note holds only for statements with the same count. So CLOSE needs no message, and a replay of all steps in one run decides as the first runs did.
 We first meant to keep every cursor's tables on the image. But a query that streams returns its image unchanged, and a new owner makes a reader's pin again without running its steps.
@@ -65,6 +72,5 @@ Its first form could not notice that mistake: every payment asked, so no COMMIT 
 ## What is left
 
 - A change of a setting in the middle of a pipeline still needs the session to go back, which an open transaction cannot.
-- The session as it is at COMMIT still travels as a probe, and what SKIP LOCKED passed over as locks.
-- A whole transaction still answers a question by reading its input again, and an audit has a loop of its own.
-- The code has grown, since both forms must be spoken. The three files named `format13.rs` go with the next format.
+- The session still notes how it stood at each write, to tell which databases need its view at COMMIT. To send that always would add a statement to each half of every payment.
+- The code has grown, since both forms must be spoken. The two files named `format13.rs` go with the next format. They cannot be one, since only `sql` may say how its own types are encoded.

@@ -109,6 +109,10 @@ pub struct Outcome {
 }
 
 impl Outcome {
+    pub fn question(&self) -> Option<&values::Question> {
+        self.error.as_ref()?.question()
+    }
+
     pub fn failed(error: SqlError) -> Self {
         Self { error: Some(error), ..Self::default() }
     }

@@ -34,6 +34,8 @@ pub struct Answer {
     pub listed_rows: Box<[u64]>,
     /// As many as were [asked for](crate::locks::Listing), in the order in which it came to them.
     pub locks: Box<[crate::locks::Wanted]>,
+    /// What a step has come to and passed over, which its replays are held to.
+    pub searches: Box<[crate::locks::Searched]>,
     /// Only its database's owner needs this.
     pub guarded: Option<Box<crate::locks::Guarded>>,
     /// For an EXPLAIN: the pages that its database had to fetch meanwhile, and the time spent waiting for them.
@@ -137,6 +139,7 @@ impl Answer {
             window: None,
             listed_rows: Box::default(),
             locks: Box::default(),
+            searches: Box::default(),
             guarded: None,
             fetched: None,
             read: None,
@@ -164,6 +167,10 @@ impl Answer {
 
     pub fn effects(&self) -> &Effects {
         self.effects.as_deref().unwrap_or(Effects::none())
+    }
+
+    pub fn has_locks_or_searches(&self) -> bool {
+        !self.locks.is_empty() || !self.searches.is_empty()
     }
 
     pub fn effects_mut(&mut self) -> &mut Effects {

@@ -31,6 +31,8 @@ pub(crate) const BLANK_TEMPLATES: [&str; 2] = ["template0", "template1"];
 
 /// The template of [`Statement::probe`]. No client can send it, since it has no statement in it.
 pub const PROBE: &str = "-- exists";
+/// See [`Statement::commit`]. From format 14.
+pub const COMMIT: &str = "-- commit";
 /// The same for [`Statement::still_absent`].
 pub const STILL_ABSENT: &str = "-- is still absent";
 /// The same for [`Statement::identify`].
@@ -167,7 +169,7 @@ pub struct Management {
 impl Management {
     pub fn is(statement: &Statement) -> bool {
         let text = statement.template.as_bytes();
-        if [PROBE, STILL_ABSENT, IDENTIFY].contains(&&*statement.template) {
+        if [PROBE, STILL_ABSENT, IDENTIFY, COMMIT].contains(&&*statement.template) {
             return true;
         }
         let starts = |text: &[u8], word: &[u8]| {
@@ -189,7 +191,7 @@ impl Management {
             copies: None,
         };
         let Managed { name, command, lenient, cascade, copies } = match &*statement.template {
-            PROBE | IDENTIFY => probe(true),
+            PROBE | IDENTIFY | COMMIT => probe(true),
             STILL_ABSENT => probe(false),
             template => syntax::read(template, define::read::database)?,
         };

@@ -293,7 +293,7 @@ fn run_stretch(
         let ordinary;
         (ordinary, rest) = rest.split_at(end.unwrap_or(rest.len()));
         let last = ends_transaction && rest.is_empty();
-        let late = rest.first().filter(|statement| statement.brings_late_settings());
+        let commit = rest.first().filter(|statement| statement.is_commit());
         let management = rest
             .split_off_first()
             .map(|statement| check(statement).and_then(|()| Management::parse(statement)));
@@ -320,8 +320,8 @@ fn run_stretch(
                 Err(error) => return Ok(Err(error)),
             }
         }
-        if let Some(late) = late {
-            image = crate::Owed::take_late_settings(image, late, output.answers.last());
+        if let Some(commit) = commit {
+            image = crate::Owed::take_view_of_commit(image, commit, output.answers.last());
         }
         let Some(management) = management else { return Ok(Ok(image)) };
         let managed = management.and_then(|management| {

@@ -1,6 +1,7 @@
 //! Statements and answers as format 13 spells them, for as long as a node of that release may be a peer.
 //!
-//! That format has no room for some [`Effects`], so they pass for notices or for rows, and a question for an error. Only this file and its namesake in `node`
+//! That format has no room for some [`Effects`], so they pass for notices or for rows. Searches pass for locks, COMMIT for a probe, and a question for an error.
+//! Only this file and its namesake in `node`
 //! know that. A node reads either form at any time, since the active format does not rise everywhere at once: an `Option` has
 //! the bytes of an enum with two variants, and the new form is a third.
 //!
@@ -13,9 +14,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use values::{Level, Notice, Phase, Question, SqlError, SqlState, Wants};
 
 use crate::{
-    Answer, Column, Command, CurrentValues, Effects, View,
+    Answer, Column, Command, CurrentValues, Effects, Statement, View,
     asking::{Attention, Client, Sender},
-    locks::Wanted,
+    database::{COMMIT, PROBE},
+    locks::{IfLocked, Mode, Searched, Target, Wanted},
     sequence::readings::Positions,
     steering::{Awaited, Errand, LeftOpen, Setting},
     window::Window,
@@ -26,6 +28,14 @@ const MAY_DEFER: &str = "triggers may be deferred";
 
 pub fn is_active() -> bool {
     pages::active_format() < 14
+}
+
+pub(crate) fn template_of_commit() -> &'static str {
+    if is_active() { PROBE } else { COMMIT }
+}
+
+pub(crate) fn passes_for_commit(statement: &Statement) -> bool {
+    statement.sender.client.is_some() && *statement.template == *PROBE
 }
 
 /// The notices that stand for effects. RAISE cannot spell their phase.
@@ -161,7 +171,7 @@ struct Layout<'a> {
     more: More<'a>,
     window: Cow<'a, Option<Box<Window>>>,
     listed_rows: Cow<'a, [u64]>,
-    locks: Cow<'a, [Wanted]>,
+    locks: Vec<Lock>,
     notices: Cow<'a, [Notice]>,
     fetched: Cow<'a, Option<Box<(u64, Duration)>>>,
     drew: Cow<'a, Option<CurrentValues>>,
@@ -175,16 +185,44 @@ enum More<'a> {
     Work(Box<Work>),
     /// From format 14. The other fields for effects are then empty.
     Effects(Cow<'a, Box<Effects>>),
+    Searches(Cow<'a, [Searched]>, Cow<'a, Option<Box<Effects>>>),
+}
+
+/// A [`Wanted`] or a search, which passes for one that SKIP LOCKED has taken in table 0. A table stands in a query's place.
+type Lock = (catalog::Id, Searched, Mode, IfLocked);
+
+fn spelt_locks(locks: &[Wanted], searches: &[Searched]) -> Vec<Lock> {
+    let locks = locks.iter().map(|it| match it.target {
+        Target::Table(table) => (it.table, Searched::Query(table), it.mode, it.if_locked),
+        Target::Row(row) => (it.table, Searched::Taken(row), it.mode, it.if_locked),
+    });
+    locks.chain(searches.iter().map(|&it| (0, it, Mode::AccessShare, IfLocked::Skip))).collect()
+}
+
+fn read_locks(spelt: Vec<Lock>) -> (Box<[Wanted]>, Box<[Searched]>) {
+    let (mut locks, mut searches) = (Vec::new(), Vec::new());
+    for (table, target, mode, if_locked) in spelt {
+        let wanted = |target| Wanted { table, target, mode, if_locked, timeout: None };
+        match target {
+            Searched::Taken(row) => locks.push(wanted(Target::Row(row))),
+            Searched::Query(id) if if_locked != IfLocked::Skip => locks.push(wanted(Target::Table(id))),
+            _ => searches.push(target),
+        }
+    }
+    (locks.into(), searches.into())
 }
 
 type Work = (Vec<Errand>, Option<(Awaited, Bytes)>, Vec<LeftOpen>, Vec<Setting>);
 
 impl Serialize for Answer {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let is_spelt = self.effects.is_some() && is_active();
+        let is_spelt = (self.effects.is_some() || !self.searches.is_empty()) && is_active();
         let answer = &*if is_spelt { spelt(self) } else { Cow::Borrowed(self) };
         let old = if is_spelt { answer.effects() } else { Effects::none() };
         let more = match &answer.effects {
+            effects if !is_spelt && !answer.searches.is_empty() => {
+                More::Searches(Cow::Borrowed(&answer.searches), Cow::Borrowed(effects))
+            }
             Some(effects) if !is_spelt => More::Effects(Cow::Borrowed(effects)),
             Some(it) if it.leave_work() => More::Work(Box::new((
                 it.errands.clone(),
@@ -204,7 +242,7 @@ impl Serialize for Answer {
             more,
             window: Cow::Borrowed(&answer.window),
             listed_rows: Cow::Borrowed(&answer.listed_rows),
-            locks: Cow::Borrowed(&answer.locks),
+            locks: spelt_locks(&answer.locks, if is_spelt { &answer.searches } else { &[] }),
             notices: Cow::Borrowed(&old.notices),
             fetched: Cow::Borrowed(&answer.fetched),
             drew: Cow::Borrowed(&old.drew),
@@ -219,7 +257,12 @@ impl<'de> Deserialize<'de> for Answer {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let it = Layout::deserialize(deserializer)?;
         let mut rows = it.rows.into_owned();
+        let (locks, mut searches) = read_locks(it.locks);
         let effects = match it.more {
+            More::Searches(typed, effects) => {
+                searches = typed.into();
+                effects.into_owned()
+            }
             More::Effects(effects) => Some(effects.into_owned()),
             _ if it.command == Command::Show && it.columns.is_none() && !rows.is_empty() => {
                 let mut error =
@@ -249,7 +292,8 @@ impl<'de> Deserialize<'de> for Answer {
             effects,
             window: it.window.into_owned(),
             listed_rows: it.listed_rows.into(),
-            locks: it.locks.into(),
+            locks,
+            searches,
             guarded: None,
             fetched: it.fetched.into_owned(),
             read: it.read.into_owned(),

@@ -27,6 +27,7 @@ pub use self::{
     findings::{Findings, RowName},
     footprint::Footprint,
     prelude::Prelude,
+    replay::Searched,
 };
 use crate::catalog::Id;
 
@@ -104,8 +105,6 @@ pub enum Target {
     Table(Id),
     /// A hash of its table and its key.
     Row(u64),
-    /// A hash of a lock that another transaction had. It is only a [remark](Wanted::is_lock), from format 13 on.
-    Busy(u64),
 }
 
 impl Target {

@@ -8,9 +8,11 @@ use std::sync::Arc;
 use pages::Image;
 
 use crate::{
-    Answer, Arguments, DatabaseId, Notifications, Reached, Settings, Statement,
+    Answer, Arguments, DatabaseId, Effect, Notifications, Reached, Settings, Statement,
     asking::{Attention, Client, Sender, Wants},
+    database::COMMIT,
     feed::{Captured, Event},
+    format13,
     steering::Setting,
 };
 
@@ -22,14 +24,15 @@ impl Statement {
         *self.template == *FIRING
     }
 
-    /// Brings the session as it is at COMMIT, for deferred triggers. It is a probe, so it cannot fail. With [`Attention::Last`],
-    /// the session has yet to hear what the statement before it sets.
-    pub fn late_settings(settings: Option<Arc<Settings>>, client: Arc<Client>) -> Self {
-        Self { settings, sender: Sender { client: Some(client), ..Sender::default() }, ..Self::probe() }
+    /// Brings the session as it is at COMMIT, for deferred triggers. It cannot fail. With [`Attention::Last`], the session has
+    /// yet to hear what the statement before it sets.
+    pub fn commit(settings: Option<Arc<Settings>>, client: Arc<Client>) -> Self {
+        let own = Self::new(format13::template_of_commit().into(), Arguments::default(), Effect::Read);
+        Self { settings, sender: Sender { client: Some(client), ..Sender::default() }, ..own }
     }
 
-    pub(crate) fn brings_late_settings(&self) -> bool {
-        self.sender.client.is_some() && *self.template == *crate::database::PROBE
+    pub(crate) fn is_commit(&self) -> bool {
+        *self.template == *COMMIT || format13::passes_for_commit(self)
     }
 }
 
@@ -142,8 +145,8 @@ impl Owed {
         }
     }
 
-    /// Takes on [`Statement::late_settings`]. `previous` answered the statement before that one.
-    pub(crate) fn take_late_settings(image: Image, late: &Statement, previous: Option<&Answer>) -> Image {
+    /// Takes on [`Statement::commit`]. `previous` answered the statement before that one.
+    pub(crate) fn take_view_of_commit(image: Image, late: &Statement, previous: Option<&Answer>) -> Image {
         let Some(mut owed) = Self::of(&image).filter(|owed| owed.deferred_by.is_some()).cloned() else {
             return image;
         };
@@ -171,14 +174,14 @@ impl Owed {
     /// The statement that fires the triggers which are still deferred. `answers` are those of this run.
     pub(crate) fn last_statement(&self, answers: &[Answer]) -> Option<Statement> {
         let mut deferring = self.deferred_by.as_deref()?.clone();
-        // A statement that is its whole transaction is followed by no late settings.
+        // A statement that is its whole transaction is followed by no view of COMMIT.
         if let ([only], Some(drew)) =
             (answers, deferring.naming.session.as_mut().and_then(|it| it.drew.as_mut()))
         {
             drew.learn(only);
         }
         // A session reads nothing beyond a COMMIT until that is answered.
-        let is_heard = deferring.naming.reached == Reached::ByConnection && !crate::format13::is_active();
+        let is_heard = deferring.naming.reached == Reached::ByConnection && !format13::is_active();
         Some(Statement {
             template: FIRING.into(),
             arguments: Arguments::default(),

@@ -33,7 +33,7 @@ use values::{Env, Phase, Type, Value};
 use crate::{
     CurrentValues, Naming, Privileges, Staging,
     database::{DatabaseId, IDENTIFY, PROBE, STILL_ABSENT},
-    locks::{IfLocked, Target},
+    locks::Searched,
     oids::Oid,
     sequence::Grants,
     steering::Steering,
@@ -372,12 +372,12 @@ impl Statement {
 
     /// From now on a step reads of sequences only what it has been told, and goes by the locks that it met this time.
     pub fn note_answer(&mut self, answer: &crate::Answer) {
-        let skipping = answer.locks.iter().filter(|lock| lock.if_locked == IfLocked::Skip);
-        let took = std::collections::BTreeSet::from_iter(skipping.map(|lock| lock.target));
+        let taken = answer.locks.iter().filter_map(Searched::taken);
+        let took = std::collections::BTreeSet::from_iter(taken.chain(answer.searches.iter().copied()));
         self.grants.iter_mut().for_each(|grants| grants.took = Some(took.iter().copied().collect()));
     }
 
-    pub(crate) fn rows_taken(&self) -> Option<Arc<[Target]>> {
+    pub(crate) fn rows_taken(&self) -> Option<Arc<[Searched]>> {
         self.grants.as_ref()?.took.clone()
     }
 

@@ -553,7 +553,7 @@ fn stop_if_asking(context: &mut Context, answer: &Result<Answer>, index: usize) 
 
 /// For [`Run::unanswered`](crate::Run::unanswered).
 fn if_any(unanswered: Answer) -> Option<Box<Answer>> {
-    (!unanswered.locks.is_empty() || unanswered.effects.is_some()).then(|| unanswered.into())
+    (unanswered.has_locks_or_searches() || unanswered.effects.is_some()).then(|| unanswered.into())
 }
 
 /// PostgreSQL reads a prepared statement's literals in the zone in which it last parsed it, and it parses

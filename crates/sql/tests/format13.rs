@@ -5,7 +5,10 @@
 #[allow(dead_code)]
 mod support;
 
-use sql::{Answer, Statement};
+use sql::{
+    Answer, Command, Statement,
+    locks::{IfLocked, Mode, Searched, Target, Wanted},
+};
 use support::{Database, attempt, options};
 
 const SCHEMA: &str = "CREATE TABLE entries (id serial PRIMARY KEY, cents int CHECK (cents > 0)); \
@@ -22,8 +25,24 @@ fn answers_are_those_of_the_last_release() {
     let mut database = Database::new();
     assert!(!database.run(SCHEMA).contains("ERROR"));
     check(&database, false);
+    assert!(!spells_searches_as_locks());
     bucket::format::begin_with_the_oldest();
     check(&database, true);
+    assert!(spells_searches_as_locks());
+}
+
+/// Either form gives them back apart.
+fn spells_searches_as_locks() -> bool {
+    let lock =
+        |target, if_locked| Wanted { table: 9, target, mode: Mode::RowShare, if_locked, timeout: None };
+    let mut answer = Answer::counted(Command::Select, 0);
+    answer.locks = [lock(Target::Table(9), IfLocked::Wait), lock(Target::Row(7), IfLocked::Skip)].into();
+    answer.searches = [Searched::Query(5), Searched::Busy(6)].into();
+    let bytes = postcard::to_stdvec(&answer).unwrap();
+    assert_eq!(postcard::from_bytes::<Answer>(&bytes).unwrap(), answer);
+    // Four locks, each with its table, the kind and number of its target, its mode, and whether it skips.
+    let spelt = [&[4][..], &[9, 0, 9, 1, 0], &[9, 1, 7, 1, 1], &[0, 0, 5, 0, 1], &[0, 2, 6, 0, 1]].concat();
+    bytes.windows(spelt.len()).any(|it| it == spelt)
 }
 
 /// Whichever format is active, an answer means the same, and has the same digest and outline.

@@ -140,7 +140,6 @@ impl<B: Backend> Session<'_, B> {
                 Err(error) => self.answer_without_keeping().await.err().unwrap_or(error),
                 ended => return ended,
             };
-            self.note_question(&error);
             if !self.run_again(&error) {
                 return Err(error);
             }

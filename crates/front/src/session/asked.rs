@@ -1,7 +1,7 @@
 //! Gives stored code what it [needs of the session](sql::asking).
 //!
-//! An open transaction's unanswered statements are [supplied](Session::supply) and sent again. One that arrived whole
-//! [runs again](super::rerun) from its start. Either way the session remembers the need, and meets it unasked from then on.
+//! The unanswered statements are supplied and [sent again](Session::meet_needs). If the need would have changed what the session
+//! has read since, it [goes back](super::rerun) instead. Either way it remembers the need, and meets it unasked from then on.
 
 use std::sync::Arc;
 
@@ -12,10 +12,15 @@ use sql::{
     scan::{Control, Modes, Query, Scanned},
     steering::Errand,
 };
-use values::{Result, SqlError};
+use values::Result;
 
-use super::Session;
-use crate::{Backend, Routed, settings::Settings};
+use super::{
+    Session,
+    pending::{Batch, sets_sequence},
+    rerun::MOST_RERUNS,
+    transaction::{Way, not_committed},
+};
+use crate::{Backend, Ending, Outcome, Routed, settings::Settings};
 
 /// Beyond this, a session forgets the template that asked first.
 const MOST_TEMPLATES: usize = 64;
@@ -59,8 +64,7 @@ impl<B: Backend> Session<'_, B> {
         !self.asked.templates.is_empty() || self.asked.for_client
     }
 
-    pub(super) fn note_question(&mut self, error: &SqlError) {
-        let Some(&Question { wants, template, ref database }) = error.question() else { return };
+    pub(super) fn remember_need(&mut self, &Question { wants, template, ref database }: &Question) {
         self.asked.for_client |= wants.contains(Wants::CLIENT);
         if wants.contains(Wants::LENDERS) {
             self.access.doubt_lenders(database);
@@ -117,19 +121,60 @@ impl<B: Backend> Session<'_, B> {
         exchange(self, &mut other);
     }
 
-    /// Answers the question that has stopped the pending statements from `first` on. Returns whether they are to be sent again.
-    pub(super) async fn supply(
+    /// Sends a batch again for as long as it is stopped by a question that the session can answer. Such a run has kept nothing.
+    pub(super) async fn meet_needs(&mut self, batch: &mut Batch, way: Way, mut outcome: Outcome) -> Outcome {
+        let mut tries = 0..MOST_RERUNS;
+        // Each database asks for an audit at most once.
+        while let Some(question) =
+            outcome.question().filter(|it| it.wants == Wants::AUDIT || tries.next().is_some())
+        {
+            let supplied = match way {
+                Way::Steps { .. } => {
+                    self.supply(question, &mut batch.statements, outcome.answers.len()).await
+                }
+                Way::Whole(ending) if question.wants == Wants::AUDIT => {
+                    self.supply_audit(&question.database, &mut batch.statements, ending).await
+                }
+                Way::Whole(_) if Wants::OF_STRANGERS.contains(question.wants) => {
+                    self.supply(question, &mut batch.statements, 0).await
+                }
+                // The rest decide what goes with COMMIT, and whether the transaction can be sent whole at all.
+                Way::Whole(_) => Ok(false),
+            };
+            match supplied {
+                Ok(true) => outcome = self.send_batch(batch, outcome.answers, way).await,
+                Ok(false) => break,
+                Err(error) => outcome.error = Some(not_committed(error)),
+            }
+        }
+        outcome
+    }
+
+    /// Tells the audit log of a definition in stored code, before its transaction can commit.
+    async fn supply_audit(
         &mut self,
-        error: &SqlError,
+        database: &str,
         statements: &mut [Routed],
-        first: usize,
+        ending: Ending,
     ) -> Result<bool> {
-        let Some(Question { wants, template, database }) = error.question() else { return Ok(false) };
+        let mut was_unaudited = false;
+        for routed in statements.iter_mut().filter(|it| *it.database == *database) {
+            was_unaudited |= std::mem::take(&mut routed.statement.is_unaudited);
+        }
+        if was_unaudited && ending == Ending::Commit && self.note_stored_definition(database) {
+            self.announce_changes(self.block.changes.len() - 1).await?;
+        }
+        Ok(was_unaudited)
+    }
+
+    /// Answers the question that has stopped the pending statements from `first` on. Returns whether they are to be sent again.
+    async fn supply(&mut self, question: &Question, statements: &mut [Routed], first: usize) -> Result<bool> {
         // A `setval` may have been made before the question came.
-        if super::pending::sets_sequence(&statements[first..]) {
+        if sets_sequence(&statements[first..]) {
             return Ok(false);
         }
-        self.note_question(error);
+        self.remember_need(question);
+        let Question { wants, template, database } = question;
         let (count, mut is_supplied) = (statements.len(), false);
         for (index, routed) in statements.iter_mut().enumerate().skip(first) {
             let statement = &mut routed.statement;

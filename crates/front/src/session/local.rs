@@ -73,7 +73,8 @@ impl<B: Backend> Session<'_, B> {
             self.locally(image.clone(), statement, act).await?;
         self.hear_unanswered(unanswered.and_then(|it| it.effects));
         // No owner will hear of this run, so it must have done nothing but answer.
-        if result?.bytes_written_since(&image) > 0 || !drawn.is_empty() || !answers[0].locks.is_empty() {
+        if result?.bytes_written_since(&image) > 0 || !drawn.is_empty() || answers[0].has_locks_or_searches()
+        {
             return Err(SqlError::unsupported(
                 "writing or locking in a statement that names no table",
                 "Do that in a statement of its own.",

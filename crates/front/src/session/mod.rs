@@ -28,7 +28,6 @@ mod extended;
 mod fairness;
 mod gaps;
 mod grantees;
-mod late_settings;
 mod leaving;
 mod left_open;
 mod listening;
@@ -584,7 +583,6 @@ impl<'a, B: Backend> Session<'a, B> {
         error = self.explain_refused_write(error);
         self.take_back(&error);
         let left_untyped = self.pending.left_untyped.take();
-        self.note_question(&error);
         if self.run_again(&error) {
             return;
         }

@@ -4,7 +4,7 @@
 //! Once a call has committed, its client must not take any error to mean that it may simply call again. Every error leaves
 //! through [`Session::fail`], which hands it to [`after_commit`].
 
-use std::{pin::pin, sync::Arc};
+use std::sync::Arc;
 
 use pages::Image;
 use sql::{
@@ -13,7 +13,7 @@ use sql::{
 };
 use values::{Notice, Result, SqlError, SqlState, fail};
 
-use super::{Session, concerns_them_all, pending::Batch, rerun::MOST_RERUNS};
+use super::{Session, concerns_them_all, pending::Batch, rerun::MOST_RERUNS, transaction::Way};
 use crate::{Backend, Ending, Outcome, backend::is_conflict};
 
 const MAX_NOTICE_BYTES: usize = 8 << 20;
@@ -50,7 +50,8 @@ impl<B: Backend> Session<'_, B> {
         ending: Ending,
         first: Outcome,
     ) -> Outcome {
-        let (mut outcome, mut notices) = (self.run_audited(&mut batch, ending, first).await, Vec::new());
+        let (mut outcome, mut notices) =
+            (self.meet_needs(&mut batch, Way::Whole(ending), first).await, Vec::new());
         let (began, time) = (self.front.host.now(), batch.time);
         while outcome.error.is_none() && outcome.answers.first().is_some_and(Answer::is_paused) {
             self.call_has_committed = true;
@@ -59,10 +60,7 @@ impl<B: Backend> Session<'_, B> {
             let mut answer = outcome.answers.remove(0);
             let later = outcome.answers.into_iter().map(|it| it.effects).chain([outcome.effects]);
             later.for_each(|effects| answer.add_effects(effects));
-            outcome = match self.go_on(&mut batch, answer, &mut notices).await {
-                Ok(next) => self.run_audited(&mut batch, ending, next).await,
-                Err(error) => Outcome::failed(error),
-            };
+            outcome = self.go_on(&mut batch, answer, &mut notices).await.unwrap_or_else(Outcome::failed);
         }
         match (outcome.error.take(), outcome.answers.first_mut()) {
             (Some(mut error), answer) if self.call_has_committed => {
@@ -115,13 +113,11 @@ impl<B: Backend> Session<'_, B> {
         let mut reruns = 0..MOST_RERUNS;
         loop {
             batch.statements[0] = self.routed(database.clone(), statement.clone()).await?;
-            let outcome = {
-                let whole = pin!(self.backend.whole(batch.statements.clone(), Ending::Commit, &self.cancel));
-                self.watch.limit(batch.time.limit(), &self.cancel, whole).await
-            };
-            match outcome.error.as_ref().filter(|error| is_conflict(error) && reruns.next().is_some()) {
-                Some(conflict) => self.note_question(conflict),
-                None => return Ok(outcome),
+            let way = Way::Whole(Ending::Commit);
+            let outcome = self.send_batch(batch, Vec::new(), way).await;
+            let outcome = self.meet_needs(batch, way, outcome).await;
+            if !outcome.error.as_ref().is_some_and(is_conflict) || reruns.next().is_none() {
+                return Ok(outcome);
             }
         }
     }

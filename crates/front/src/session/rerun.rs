@@ -216,6 +216,9 @@ impl<B: Backend> Session<'_, B> {
 
     /// Goes back to the checkpoint, if that is the cure for `error`.
     pub(super) fn run_again(&mut self, error: &SqlError) -> bool {
+        if let Some(question) = error.question() {
+            self.remember_need(question);
+        }
         let is_wanted = !self.cancel.initialized() && !self.seat.line.ended.initialized();
         let Some(checkpoint) = self.checkpoint.as_mut().filter(|_| is_conflict(error) && is_wanted) else {
             return false;

@@ -15,21 +15,19 @@ use std::{
 use futures::FutureExt;
 use sql::{
     Answer, Command, Flow, Hearing,
-    asking::{Attention, Question, Wants},
+    asking::Attention,
     scan::{Control, Modes, Scanned},
 };
 use values::{Result, SqlError, SqlState, fail};
 
 use super::{
-    Origin, Session,
-    late_settings::Written,
-    modes,
+    Origin, Session, modes,
     pending::{Allowance, Batch, Pending, looks_back, sets_sequence},
     portal::State,
     prepared::Prepared,
-    rerun::MOST_RERUNS,
     rewind::{may_have_committed, setval_in_doubt},
     savepoint::Savepoint,
+    view::Written,
     watermark::Watermark,
 };
 use crate::{
@@ -39,6 +37,13 @@ use crate::{
 
 /// How long statements may run again after a cancel request, to keep a savepoint that follows them.
 const RERUN_AFTER_CANCEL: Duration = Duration::from_secs(1);
+
+/// How a batch goes to the backend.
+#[derive(Clone, Copy)]
+pub enum Way {
+    Steps { early_counts: bool },
+    Whole(Ending),
+}
 
 #[derive(Clone, Default)]
 pub enum Status {
@@ -263,50 +268,53 @@ impl<B: Backend> Session<'_, B> {
 
     /// Runs the pending statements, or the first few of them, in the interactive transaction. `answers` are of those
     /// that have run already.
-    async fn run_batch(
-        &mut self,
-        Batch { mut statements, time }: Batch,
-        mut answers: Vec<Answer>,
-        early_counts: bool,
-    ) -> Outcome {
-        self.choose_locking(&mut statements);
+    async fn run_batch(&mut self, mut batch: Batch, answers: Vec<Answer>, early_counts: bool) -> Outcome {
+        let statements = &mut batch.statements;
+        self.choose_locking(statements);
         // Their answers come before the commit, and say what has to be audited.
         statements.iter_mut().for_each(|routed| routed.statement.is_unaudited = false);
         let used = statements.iter().map(|routed| &routed.database).chain(&self.block.least_patient);
         let patience =
             |database: &&Arc<str>| self.timeout(Limit::IdleInTransaction, database).unwrap_or(Duration::MAX);
         self.block.least_patient = used.min_by_key(patience).cloned();
-        let sets_sequence = sets_sequence(&statements);
         self.block.interactive.get_or_insert_with(|| self.backend.begin());
         if let Err(error) = self.check_not_launched() {
             return Outcome::failed(error);
         }
-        self.note_steps(&statements);
-        self.allow_revisions(&statements);
-        let mut tries = 0..MOST_RERUNS;
-        loop {
-            let transaction = self.block.interactive.as_mut().expect("it has just been begun");
-            // Erasing its type keeps the session's future within the compiler's limit on nesting.
-            let run = run_between_savepoints(
-                transaction,
-                &statements,
-                answers,
-                &self.pending,
-                early_counts,
-                &self.cancel,
-            )
-            .boxed();
-            let outcome =
-                uncommitted(self.watch.limit(time.limit(), &self.cancel, pin!(run)).await, sets_sequence);
-            let Some(asked) =
-                outcome.error.as_ref().filter(|it| it.question().is_some() && tries.next().is_some())
-            else {
-                return outcome;
-            };
-            match self.supply(asked, &mut statements, outcome.answers.len()).boxed().await {
-                Ok(true) => answers = outcome.answers,
-                Ok(false) => return outcome,
-                Err(error) => return Outcome { error: Some(not_committed(error)), ..outcome },
+        self.note_steps(statements);
+        self.allow_revisions(statements);
+        let way = Way::Steps { early_counts };
+        let outcome = self.send_batch(&batch, answers, way).await;
+        match outcome.question() {
+            Some(_) => self.meet_needs(&mut batch, way, outcome).boxed().await,
+            None => outcome,
+        }
+    }
+
+    /// `answers` are of the steps that have run already.
+    pub(super) async fn send_batch(&mut self, batch: &Batch, answers: Vec<Answer>, way: Way) -> Outcome {
+        let (Batch { statements, time }, cancel) = (batch, &self.cancel);
+        // Erasing their types keeps the session's future within the compiler's limit on nesting.
+        match way {
+            Way::Steps { early_counts } => {
+                let transaction = self.block.interactive.as_mut().expect("steps have a transaction");
+                let run = run_between_savepoints(
+                    transaction,
+                    statements,
+                    answers,
+                    &self.pending,
+                    early_counts,
+                    cancel,
+                )
+                .boxed();
+                uncommitted(
+                    self.watch.limit(time.limit(), cancel, pin!(run)).await,
+                    sets_sequence(statements),
+                )
+            }
+            Way::Whole(ending) => {
+                let run = self.backend.whole(statements.clone(), ending, cancel).boxed();
+                self.watch.limit(time.limit(), cancel, pin!(run)).await
             }
         }
     }
@@ -345,7 +353,7 @@ impl<B: Backend> Session<'_, B> {
             only.statement.let_pause();
         }
         if ending == Ending::Commit {
-            self.add_late_settings(&mut statements);
+            self.add_views_of_commit(&mut statements);
         }
         statements.extend(check.clone());
         let spare = (may_define && !sets_sequence).then(|| statements.clone());
@@ -384,33 +392,6 @@ impl<B: Backend> Session<'_, B> {
             _ => {}
         }
         self.take_outcome(outcome)
-    }
-
-    /// Sends a transaction again for as long as it fails at a definition in stored code that the audit log has yet to hear of.
-    pub(super) async fn run_audited(
-        &mut self,
-        batch: &mut Batch,
-        ending: Ending,
-        mut outcome: Outcome,
-    ) -> Outcome {
-        while let Some(Question { wants: Wants::AUDIT, database, .. }) =
-            outcome.error.as_ref().and_then(SqlError::question)
-            && batch.statements.iter().any(|it| it.database == *database && it.statement.is_unaudited)
-        {
-            let database = database.clone();
-            if ending == Ending::Commit
-                && self.note_stored_definition(&database)
-                && let Err(error) = self.announce_changes(self.block.changes.len() - 1).await
-            {
-                return Outcome { error: Some(error), ..outcome };
-            }
-            for routed in batch.statements.iter_mut().filter(|routed| routed.database == database) {
-                routed.statement.is_unaudited = false;
-            }
-            let whole = pin!(self.backend.whole(batch.statements.clone(), ending, &self.cancel));
-            outcome = self.watch.limit(batch.time.limit(), &self.cancel, whole).await;
-        }
-        outcome
     }
 
     /// Whether DO or CALL may be pending.
@@ -507,7 +488,7 @@ impl<B: Backend> Session<'_, B> {
             self.spend_checkpoint();
         }
         let again = (!sets_sequence(&statements)).then(|| statements.clone());
-        self.add_late_settings(&mut statements);
+        self.add_views_of_commit(&mut statements);
         statements.extend(check);
         self.detach_cursors();
         let mut transaction = self.block.interactive.take().expect("something has run");

@@ -240,7 +240,7 @@ impl Client {
                     .map(|(_, reply)| reply)
             };
             let pause = match asked {
-                Ok(reply) => return super::format13::unless_asking(reply, shard, &task),
+                Ok(reply) => return crate::rpc::format13::unless_asking(reply, shard, &task),
                 Err(Refusal::Canceled) => break,
                 Err(refusal) => {
                     tries.is_in_a_restart = self.node.current().pacing.is_restart_under_way();

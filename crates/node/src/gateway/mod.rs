@@ -5,7 +5,6 @@ pub mod census;
 pub mod client;
 mod feed;
 mod flight;
-mod format13;
 pub mod interactive;
 mod listener;
 pub mod numbers;

@@ -2,11 +2,16 @@
 
 use std::borrow::Cow;
 
+use protocol::ShardId;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sql::{Answer, format13};
-use values::SqlError;
+use values::{Question, SqlError};
 
-use super::plan::{Part, Results, Revised};
+use super::{
+    message::{Reply, Task},
+    plan::{Part, Results, Revised},
+    refusal::Refusal,
+};
 
 /// In place of a statement's seed, among the revised answers, for [what has no answer](Results::unanswered).
 const UNANSWERED: u64 = u64::MAX;
@@ -58,7 +63,7 @@ impl Results {
                     sql::Effects { undone_settings: Vec::new(), may_have_deferred: false, ..*effects }
                         .boxed();
             }
-            if unanswered.effects.is_some() || !unanswered.locks.is_empty() {
+            if unanswered.effects.is_some() || unanswered.has_locks_or_searches() {
                 revised.get_or_insert_default().add(UNANSWERED, *unanswered);
             }
         }
@@ -113,6 +118,30 @@ pub fn fold_commit(results: &mut Results, part: &Part) {
     {
         last.add_effects(results.unanswered.take().and_then(|it| it.effects));
     }
+}
+
+/// A run that needs more of its session fails with an error, where now it is [stopped](Refusal::Asks). Such a run has kept a
+/// `setval`, so no session sends one again.
+pub fn unless_asking(reply: Reply, shard: &ShardId, task: &Task) -> Result<Reply, Refusal> {
+    let asked = match &reply {
+        Reply::Results(results) | Reply::Anchored(results, _) => {
+            results.error().and_then(|(answered, error)| Some((answered, error.question()?.clone())))
+        }
+        Reply::Described(described) => described.error().and_then(format13::question_in).map(|it| (0, it)),
+        _ => None,
+    };
+    let Some((answered, question)) = asked else { return Ok(reply) };
+    let asker = match task {
+        // A deferred trigger comes after the last statement, and could be any part's.
+        Task::Coordinate(plan) => match plan.order.get(answered) {
+            Some(&part) => &plan.parts[part].shard,
+            None => {
+                plan.parts.iter().map(|it| &it.shard).find(|it| it.0 == question.database).unwrap_or(shard)
+            }
+        },
+        _ => shard,
+    };
+    Err(Refusal::Asks(Box::new(Question { database: asker.0.clone(), ..question })))
 }
 
 #[cfg(test)]

@@ -284,6 +284,7 @@ impl Results {
         match &mut self.unanswered {
             Some(earlier) => {
                 earlier.locks = [&earlier.locks[..], &later.locks].concat().into();
+                earlier.searches = [&earlier.searches[..], &later.searches].concat().into();
                 earlier.add_effects(later.effects);
             }
             None => self.unanswered = Some(later.into()),

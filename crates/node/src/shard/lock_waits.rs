@@ -86,7 +86,7 @@ impl LockWaits {
             Target::Table(table) => {
                 ListedLock::Table(shard.id.0.clone(), table, holder.shown_mode(table, wanted.mode))
             }
-            Target::Row(_) | Target::Busy(_) => ListedLock::Rows,
+            Target::Row(_) => ListedLock::Rows,
         };
         let (patience, timeout) = (patience_for(part, wanted), timeout_of(part));
         let (began, since, mut next_search) = (self.host.now(), self.host.wall_micros(), DEADLOCK_TIMEOUT);

@@ -112,9 +112,7 @@ impl Ran {
 
     /// Whether it has run an earlier step again that wants a lock.
     pub fn has_replayed_lock(&self) -> bool {
-        self.first_lock
-            .as_ref()
-            .is_some_and(|it| it.statement.is_none() && it.wanted.is_lock() && !it.has_handlers)
+        self.first_lock.as_ref().is_some_and(|it| it.statement.is_none() && !it.has_handlers)
     }
 
     /// Whether another that has committed since may have later values of a sequence than its steps, here or elsewhere.
@@ -129,7 +127,8 @@ impl Ran {
             self.results.add_effects(effects);
             crate::rpc::format13::fold_commit(&mut self.results, part);
         }
-        self.unanswered.take_if(|it| goal == Goal::Commit || it.locks.is_empty() && self.short.is_none());
+        self.unanswered
+            .take_if(|it| goal == Goal::Commit || !it.has_locks_or_searches() && self.short.is_none());
     }
 
     /// As if the statement at this index had failed.

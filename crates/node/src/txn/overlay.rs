@@ -207,8 +207,8 @@ impl Overlays {
             locks::release_undone(holder, part.course.steps, &ran);
         }
         locks::abridge(&mut ran);
-        let has_locked = part.course.stops_writers
-            || ran.results.answers.iter().any(|answer| answer.locks.iter().any(Wanted::is_lock));
+        let has_locked =
+            part.course.stops_writers || ran.results.answers.iter().any(|answer| !answer.locks.is_empty());
         if let Some(after) = &ran.image {
             pin.overlay.advance(part, [&pin.base.state, &image, after], self.shared.engine.pool())?;
         }

@@ -14,7 +14,7 @@ use super::{
     draws::Changes,
     footprint::include,
     prelude::{Lacking, Prelude},
-    replay::{NO_QUERY, Names, Replay},
+    replay::{NO_QUERY, Names, Replay, Searched},
     trace::Doings,
 };
 use crate::{Answer, Statement, catalog::Id, plan::Plan};
@@ -57,7 +57,7 @@ struct OfStatement {
     wanted: Vec<Wanted>,
     /// Set once it has entered a block with handlers: the parts of `wanted` that those have undone, in order.
     undone: Option<Vec<Range<usize>>>,
-    remarks: BTreeSet<Wanted>,
+    searches: BTreeSet<Searched>,
     /// Whether it has run a query that would not wait for a lock.
     has_probed: bool,
     names: Names,
@@ -114,7 +114,7 @@ impl Notes {
 
     /// The statement may call stored code, and so come to queries in a replay that it does not run now.
     pub fn expect_code(&mut self) {
-        self.remark(Wanted::remark_on_query(NO_QUERY));
+        self.note_search(Searched::Query(NO_QUERY));
     }
 
     /// Gives the error that takes the place of the statement's own outcome, if there is one.
@@ -129,12 +129,13 @@ impl Notes {
     /// A replay takes no locks. So while its transaction stays open, it may not take a row that the first run did not.
     fn hands_out_unlocked_row(&self) -> bool {
         let OfStatement { replay: Some(replay), wanted, .. } = &self.own else { return false };
-        self.keeps_locks() && wanted.iter().any(|it| it.if_locked == IfLocked::Skip && !replay.has(it.target))
+        self.keeps_locks()
+            && wanted.iter().any(|it| it.if_locked == IfLocked::Skip && !replay.took(it.target))
     }
 
     /// Hands over all that the statement has noted.
     pub fn list_in(&mut self, answer: &mut Answer) {
-        let OfStatement { mut wanted, undone, remarks, .. } = mem::take(&mut self.own);
+        let OfStatement { wanted, undone, searches, .. } = mem::take(&mut self.own);
         self.lacking.iter_mut().for_each(|lacking| lacking.looks_ahead = true);
         answer.guarded = undone.filter(|_| !wanted.is_empty()).map(|ranges| {
             let is_undone = |at: usize| {
@@ -147,8 +148,7 @@ impl Notes {
             };
             Box::new(Guarded { undone: &targets(true) - &targets(false) })
         });
-        wanted.extend(remarks);
-        answer.locks = wanted.into();
+        (answer.locks, answer.searches) = (wanted.into(), searches.into_iter().collect());
     }
 
     /// Returns the query that it runs inside.
@@ -209,9 +209,9 @@ impl Notes {
         self.locking.is_taken.as_ref().is_some_and(|is_taken| is_taken(wanted))
     }
 
-    fn remark(&mut self, remark: Wanted) {
+    fn note_search(&mut self, searched: Searched) {
         if self.locking.listing != Listing::Taken {
-            self.own.remarks.extend([remark, Wanted::remark_on_query(NO_QUERY)]);
+            self.own.searches.extend([searched, Searched::Query(NO_QUERY)]);
         }
     }
 
@@ -223,10 +223,10 @@ impl Notes {
     pub fn skips(&mut self, wanted: &Wanted, row: Option<&dyn Fn() -> RowName>) -> bool {
         self.name();
         match &self.own.replay {
-            Some(replay) if replay.has(wanted.target) => false,
+            Some(replay) if replay.took(wanted.target) => false,
             Some(replay) if replay.was_busy(wanted) => true,
             _ if self.is_taken(wanted) => {
-                self.remark(wanted.remark_on_busy());
+                self.note_search(Searched::busy(wanted));
                 true
             }
             _ => self.passes_free_row(wanted, row),
@@ -283,12 +283,12 @@ impl Notes {
                 wanted.target = Target::Table(wanted.table);
             }
             if self.is_refused(&wanted) {
-                self.remark(wanted.remark_on_busy());
+                self.note_search(Searched::busy(&wanted));
                 self.own.query.refused = Some(wanted);
                 return;
             } else if !self.locking.refused.is_empty() {
                 // Code that has tried until it got the lock would try for ever in a replay.
-                self.own.remarks.remove(&wanted.remark_on_busy());
+                self.own.searches.remove(&Searched::busy(&wanted));
             }
         }
         self.footprint.add(wanted);

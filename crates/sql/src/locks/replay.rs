@@ -11,13 +11,14 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{IfLocked, Mode, Target, Wanted};
+use super::{IfLocked, Target, Wanted};
 
 /// Says that a search reads more than the rows that it may take.
 pub(super) const CONSULTS_TABLES: u32 = 0;
-/// A node of format 13 takes a first run without any remark for one of format 12, and replays it more strictly.
+/// A node of format 13 takes a first run that lists no search for one of format 12, and replays it more strictly.
 pub(super) const NO_QUERY: u32 = 1;
 /// As that node has it.
 const LEAST_NAME: u32 = 3;
@@ -40,79 +41,76 @@ impl Names {
     }
 }
 
-/// These travel among an answer's locks, as if SKIP LOCKED had taken them.
-impl Wanted {
-    fn remark(target: Target) -> Self {
-        Self { table: 0, target, mode: Mode::AccessShare, if_locked: IfLocked::Skip, timeout: None }
-    }
+/// What a first run has met, in the order in which a replay keeps them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Searched {
+    /// It has come to whatever has this [name](name()).
+    Query(u32),
+    /// SKIP LOCKED has given it this [row](Target::Row). An answer has those among its locks.
+    Taken(u64),
+    /// A hash of a lock that another transaction had.
+    Busy(u64),
+}
 
-    /// Says that the first run has come to whatever has this name.
-    pub(super) fn remark_on_query(name: u32) -> Self {
-        Self::remark(Target::Table(name))
-    }
-
-    /// Says that another transaction had this lock.
-    pub(super) fn remark_on_busy(&self) -> Self {
-        Self::remark(self.as_busy())
-    }
-
-    /// False for a remark, which nobody takes or waits for.
-    pub fn is_lock(&self) -> bool {
-        self.if_locked != IfLocked::Skip || matches!(self.target, Target::Row(_))
+impl Searched {
+    pub(crate) fn taken(wanted: &Wanted) -> Option<Self> {
+        match (wanted.target, wanted.if_locked) {
+            (Target::Row(row), IfLocked::Skip) => Some(Self::Taken(row)),
+            _ => None,
+        }
     }
 
     /// The mode of a changed row differs from one kind of run to another.
-    pub(super) fn as_busy(&self) -> Target {
-        let mode = matches!(self.target, Target::Table(_)).then_some(self.mode);
-        let name = postcard::to_stdvec(&(self.target, self.if_locked, mode)).expect("plain data serializes");
-        Target::Busy(xxh3_64(&name))
+    pub(super) fn busy(wanted: &Wanted) -> Self {
+        let mode = matches!(wanted.target, Target::Table(_)).then_some(wanted.mode);
+        Self::Busy(hash_of(&(wanted.target, wanted.if_locked, mode)))
     }
 }
 
 pub(super) struct Replay {
-    /// The remarks of the first run, and the rows that it took, in order.
-    first: Arc<[Target]>,
+    /// In order.
+    first: Arc<[Searched]>,
     pub has_taken_new_row: bool,
 }
 
 impl Replay {
-    pub fn new(first: Arc<[Target]>) -> Self {
+    pub fn new(first: Arc<[Searched]>) -> Self {
         Self { first, has_taken_new_row: false }
     }
 
-    pub fn has(&self, target: Target) -> bool {
-        self.first.binary_search(&target).is_ok()
+    fn has(&self, searched: Searched) -> bool {
+        self.first.binary_search(&searched).is_ok()
+    }
+
+    pub fn took(&self, target: Target) -> bool {
+        matches!(target, Target::Row(row) if self.has(Searched::Taken(row)))
     }
 
     pub fn met_locks(&self) -> bool {
-        matches!(self.first.last(), Some(Target::Busy(_)))
+        matches!(self.first.last(), Some(Searched::Busy(_)))
     }
 
     pub fn was_busy(&self, wanted: &Wanted) -> bool {
-        self.met_locks() && self.has(wanted.as_busy())
+        self.met_locks() && self.has(Searched::busy(wanted))
     }
 
     pub fn came_to(&self, name: u32) -> bool {
-        self.has(Target::Table(name))
+        self.has(Searched::Query(name))
     }
 
     pub fn take(&mut self, target: Target) {
-        self.has_taken_new_row |= !self.has(target);
+        self.has_taken_new_row |= !self.took(target);
     }
 }
 
 impl crate::Statement {
-    fn has_remarked(&self, is_it: impl Fn(&Target) -> bool) -> bool {
-        self.rows_taken().is_some_and(|all| all.iter().any(is_it))
-    }
-
     /// Whether its transaction had looked for free rows by the end of its first run.
     pub fn has_searched(&self) -> bool {
-        self.has_remarked(|it| *it != Target::Table(NO_QUERY))
+        self.rows_taken().is_some_and(|all| all.iter().any(|it| *it != Searched::Query(NO_QUERY)))
     }
 
     /// Whether its first run looked for free rows by what other rows hold.
     pub fn has_consulted_tables(&self) -> bool {
-        self.has_remarked(|it| *it == Target::Table(CONSULTS_TABLES))
+        self.rows_taken().is_some_and(|all| all.contains(&Searched::Query(CONSULTS_TABLES)))
     }
 }

@@ -20,7 +20,7 @@ pub(super) enum Reliance {
     Contents,
 }
 
-/// A hash for a first run to remark, and why a replay must have the same, if it must.
+/// A hash for a first run to note, and why a replay must have the same, if it must.
 pub(super) type Witness = (u64, Option<Reliance>);
 
 #[derive(Clone, Default)]

@@ -167,8 +167,8 @@ pub(crate) struct Grants {
     given: Vec<Grant>,
     /// What it is to [read](super::readings) in place of these counters.
     pub(super) known: Positions,
-    /// Once it has been answered, the rows that SKIP LOCKED gave it and its [remarks](crate::locks::Wanted::is_lock), in order.
-    pub took: Option<std::sync::Arc<[crate::locks::Target]>>,
+    /// Once it has been answered, the rows that SKIP LOCKED gave it and its [searches](crate::Answer::searches), in order.
+    pub took: Option<std::sync::Arc<[crate::locks::Searched]>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -108,7 +108,8 @@ impl Steps {
         let failure = results.error.as_ref().filter(is_of_data).map(|error| {
             let unanswered = results.unanswered.as_deref();
             let mut failure = Answer::failed(error.clone(), unanswered.and_then(|it| it.effects.clone()));
-            failure.locks = unanswered.map(|it| it.locks.clone()).unwrap_or_default();
+            (failure.locks, failure.searches) =
+                unanswered.map(|it| (it.locks.clone(), it.searches.clone())).unwrap_or_default();
             failure
         });
         let answers = results
@@ -118,7 +119,7 @@ impl Steps {
             .chain(failure.iter().map(|it| (it, Flow::Failed)));
         for (mut statement, (answer, flow)) in statements.into_iter().zip(answers) {
             statement.note_answer(answer);
-            if flow == Flow::Run && answer.locks.iter().any(|it| it.is_lock()) {
+            if flow == Flow::Run && !answer.locks.is_empty() {
                 (self.first_locker, self.has_locked) = (self.first_locker.or(Some(self.all.len())), true);
             }
             (statement.savepoint, statement.flow) = (savepoint, flow);

@@ -198,7 +198,9 @@ impl Overlays {
             let mut effort = Effort::default();
             (effort.compares_rows, effort.locks_first) = (true, true);
             let ran = self.runner.run_in_place(shard, image, &alone, Goal::Pin, &mut effort).await.ok()?;
-            let effects = Vec::from_iter(ran.effects().map(|answer| (answer.digest(), answer.locks.clone())));
+            let effects = Vec::from_iter(
+                ran.effects().map(|answer| (answer.digest(), answer.locks.clone(), answer.searches.clone())),
+            );
             Some((effects, ran.unanswered.and(ran.results.error)))
         };
         let before = on(old).await;
@@ -216,7 +218,7 @@ fn has_locked_before(part: &Part, pin: &Pin, ran: &Ran) -> bool {
 }
 
 fn locks_of(answer: &Answer) -> impl Iterator<Item = Wanted> {
-    answer.locks.iter().copied().filter(Wanted::is_lock)
+    answer.locks.iter().copied()
 }
 
 fn locks_what_it_finds(answer: &Answer) -> bool {
@@ -250,7 +252,7 @@ pub(super) fn abridge(ran: &mut Ran) {
     ran.results.answers.iter_mut().for_each(abridge_answer);
     if let Some(mut failed) = ran.unanswered.take() {
         failed.locks = failed.locks.iter().copied().filter(|it| it.if_locked == IfLocked::Skip).collect();
-        if !failed.locks.is_empty() {
+        if failed.has_locks_or_searches() {
             ran.results.add_unanswered(*failed);
         }
     }

@@ -10,7 +10,7 @@ use crate::{
     locks::{
         Listing, RowName, Wanted,
         footprint::include,
-        replay::{self, CONSULTS_TABLES, hash_of},
+        replay::{self, CONSULTS_TABLES, Searched, hash_of},
         trace::{Reliance, Written},
     },
     plan::Plan,
@@ -70,16 +70,16 @@ impl Notes {
         }
     }
 
-    /// A run that ends its transaction with every free row has nothing to compare, and nothing to remark.
+    /// A run that ends its transaction with every free row has nothing to compare, and no search to note.
     fn follows_queries(&self) -> bool {
         self.locking.listing != Listing::Taken
             || self.locking.keeps_rows
             || self.footprint.trace.has_searched()
     }
 
-    /// Remarks that the statement has come to this. Returns whether it is a replay whose first run did too.
+    /// Notes that the statement has come to this. Returns whether it is a replay whose first run did too.
     fn come_to(&mut self, name: u32) -> bool {
-        self.remark(Wanted::remark_on_query(name));
+        self.note_search(Searched::Query(name));
         self.own.replay.as_ref().is_some_and(|replay| replay.came_to(name))
     }
 
@@ -89,7 +89,7 @@ impl Notes {
         plan.searched.iter().for_each(|&table| include(&mut self.own.doings.searched, table));
         let calls_code = plan.call_sites > 0;
         if calls_code || plan.searched.len() > 1 {
-            self.remark(Wanted::remark_on_query(CONSULTS_TABLES));
+            self.note_search(Searched::Query(CONSULTS_TABLES));
         }
         Search {
             tables: plan.searched.clone(),
