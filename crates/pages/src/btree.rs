@@ -2,7 +2,7 @@
 //!
 //! Any page may be passed in, and a free or overflow page can look like anything, so every answer
 //! is a hint: a wrong one costs a fetch. Only [`clear_gap`] and [`long_values`] must be right, and so must
-//! [`children`] and [`roots`] for a page that is known to be of a tree.
+//! [`children`] and [`roots`] for a page that is known to be of a tree. Stored patches rely on [`varint`] and [`local_bytes`].
 
 use crate::{
     page::{HEADER_SIZE, Header, PAGE_SIZE, Page, PageNumber, number_at},
@@ -66,23 +66,30 @@ pub fn cells(number: PageNumber, page: &Page) -> impl Iterator<Item = &[u8]> {
 /// if it [shows its kind](shows_its_kind).
 pub fn long_values(number: PageNumber, page: &Page) -> Vec<(PageNumber, usize)> {
     let kind = page[start(number)];
-    // These bounds on what stays in the cell are those of SQLite's file format.
-    let (least, most) = match kind {
-        TABLE_LEAF => ((PAGE_SIZE - 12) * 32 / 255 - 23, PAGE_SIZE - 35),
-        INDEX_LEAF | INDEX_INTERIOR => ((PAGE_SIZE - 12) * 32 / 255 - 23, (PAGE_SIZE - 12) * 64 / 255 - 23),
-        _ => return Vec::new(),
-    };
+    if !matches!(kind, TABLE_LEAF | INDEX_LEAF | INDEX_INTERIOR) {
+        return Vec::new();
+    }
     let overflow = |cell: &[u8]| {
         let mut cell = cell.get(if kind == INDEX_INTERIOR { 4 } else { 0 }..)?;
-        let length = varint(&mut cell).filter(|&length| length > most)?;
+        let length = varint(&mut cell)?;
+        let local = Some(local_bytes(kind, length)).filter(|&local| local < length)?;
         if kind == TABLE_LEAF {
             let rowid_bytes = 1 + cell.iter().take(8).take_while(|byte| *byte & 0x80 != 0).count();
             cell = cell.get(rowid_bytes..)?;
         }
-        let local = Some(least + (length - least) % OVERFLOW_BYTES).filter(|&it| it <= most).unwrap_or(least);
         Some((number_at(cell, local)?, length - local))
     };
     cells(number, page).filter_map(overflow).collect()
+}
+
+/// How much of a payload stays in its cell, by the rule of SQLite's file format.
+pub fn local_bytes(kind: u8, payload: usize) -> usize {
+    let least = (PAGE_SIZE - 12) * 32 / 255 - 23;
+    let most = if kind == TABLE_LEAF { PAGE_SIZE - 35 } else { (PAGE_SIZE - 12) * 64 / 255 - 23 };
+    if payload <= most {
+        return payload;
+    }
+    Some(least + (payload - least) % OVERFLOW_BYTES).filter(|&it| it <= most).unwrap_or(least)
 }
 
 /// In key order. None for a leaf.

@@ -20,9 +20,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Image, PageError, PageStore,
+    dirty::Content,
     image::{Generation, Version},
     manifest::{Era, ObjectNumber, Root, SnapshotName},
     pack::Spot,
+    page::{PAGE_SIZE, PageNumber},
     pin::{Pin, Pinned},
     snapshot::Snapshot,
     spare,
@@ -123,7 +125,7 @@ impl Image {
         let Snapshot { name, nonce, number, bytes, page_count, spot, .. } = *base;
         let (header, lenders) = (Bytes::copy_from_slice(&base.header), Lenders::after(&base, &root));
         let origin = Origin { name, nonce, number, bytes, page_count, header, lenders, pin: None, spot };
-        let (image, bare) = (self.clone(), base.image());
+        let (image, bare) = (self.without_long_patches().await?, base.image());
         let delta = base.shelf.store.compute(self.dirty_bytes(), move || image.delta_from(&bare)).await;
         Ok(Fork { origin: Some((origin, Pinned::of(&base))), delta })
     }
@@ -133,16 +135,27 @@ impl Image {
         self.0.base.as_deref().map(Pinned::of)
     }
 
+    /// The same content, in which a page is whole if its patches come to more than a page.
+    async fn without_long_patches(&self) -> Result<Image, PageError> {
+        let since = self.0.base().generation;
+        let is_long = |content: &Content| matches!(content, Content::Patched(it) if it.joined(since).0.len() > PAGE_SIZE);
+        let changed = self.0.changed_since(since);
+        let numbers = Vec::from_iter(changed.iter().filter(|it| is_long(it.1)).map(|it| it.0));
+        self.written_to(self.0.successor(), &numbers).await
+    }
+
+    async fn written_to(&self, mut version: Version, numbers: &[PageNumber]) -> Result<Image, PageError> {
+        for (&number, page) in numbers.iter().zip(self.read(numbers).await?) {
+            version.write(number, page);
+        }
+        Ok(version.into())
+    }
+
     /// The same content, standing on no snapshot.
     async fn in_memory(&self) -> Result<Image, PageError> {
         let Version { page_count, header, .. } = *self.0;
         let numbers = Vec::from_iter((1..=page_count).filter(|it| !spare::pages(&header).contains(it)));
-        let mut version = Version { page_count, header, ..Version::empty(Generation::next()) };
-        numbers
-            .iter()
-            .zip(self.read(&numbers).await?)
-            .for_each(|(&number, page)| version.write(number, page));
-        Ok(version.into())
+        self.written_to(Version { page_count, header, ..Version::empty(Generation::next()) }, &numbers).await
     }
 }
 

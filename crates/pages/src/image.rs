@@ -37,6 +37,14 @@ impl Generation {
         static NEXT: AtomicU64 = AtomicU64::new(1);
         Self(NEXT.fetch_add(1, Ordering::Relaxed))
     }
+
+    pub fn to_bytes(self) -> [u8; 8] {
+        self.0.to_ne_bytes()
+    }
+
+    pub fn from_bytes(bytes: [u8; 8]) -> Self {
+        Self(u64::from_ne_bytes(bytes))
+    }
 }
 
 /// Where the header holds [`Image::identity`]. SQLite reserves these bytes, and neither reads nor changes them.
@@ -134,7 +142,8 @@ impl Image {
     /// The byte ranges that turn `ancestor` into this image. Empty if nothing changed.
     ///
     /// A page whose old content has left memory since it was written is sent whole. This image
-    /// must not have been rebased on a snapshot that is later than `ancestor`.
+    /// must not have been rebased on a snapshot that is later than `ancestor`. If deltas have been
+    /// [applied](Self::apply) since, use [`Self::fork`].
     pub fn delta_from(&self, ancestor: &Image) -> Bytes {
         self.difference_from(ancestor, usize::MAX).into_delta()
     }
@@ -156,7 +165,7 @@ impl Image {
         let mut cursor = Cursor::default();
         for (number, content) in new.changed_since(old.generation) {
             match content {
-                Content::Patched(patched) => delta.repeat(number, patched),
+                Content::Patched(patched) => delta.repeat(number, patched, old.generation),
                 Content::Whole(page) if number > old.page_count => {
                     delta.compare(number, Some(&ZEROS[..]), &page[..]);
                 }
@@ -186,11 +195,12 @@ impl Image {
         }
         let gained = delta.patches.iter().filter(|patch| patch.number > delta.pages_before).count();
         let (mut header, mut pages, mut cursor) = (self.0.header, Vec::new(), Cursor::default());
+        let generation = Generation::next();
         for patch in delta.patches {
             if patch.number != delta::HEADER {
                 pages.push((
                     patch.number,
-                    self.0.patched(patch, &mut cursor).ok_or_else(|| misfit(patch.number))?,
+                    self.0.patched(generation, patch, &mut cursor).ok_or_else(|| misfit(patch.number))?,
                 ));
             } else if !patch.apply(&mut header) {
                 return Err(misfit(1));
@@ -202,7 +212,6 @@ impl Image {
             return Err(corrupt("it lacks pages that the file gained".into()));
         }
 
-        let generation = Generation::next();
         if delta.pages_after == 0 {
             *self = Version::empty(generation).into();
             return Ok(());
@@ -309,7 +318,7 @@ impl Version {
     /// A page that is not [our own](Self::own), given the snapshot's.
     pub fn on_top_of(&self, number: PageNumber, stored: Page) -> Result<Page, PageError> {
         let Some(Content::Patched(patched)) = self.dirty.get(number) else { return Ok(stored) };
-        patched.resolve(number, &stored).ok_or_else(|| {
+        patched.resolve(self.base().generation, &stored).ok_or_else(|| {
             let problem = format!("the log's changes to page {number} were made for another version of it");
             Corrupt::new(&self.base().key(), problem).into()
         })
@@ -320,7 +329,7 @@ impl Version {
     }
 
     /// `None` if the patch does not fit.
-    fn patched(&self, patch: Patch, cursor: &mut Cursor) -> Option<Content> {
+    fn patched(&self, generation: Generation, patch: Patch, cursor: &mut Cursor) -> Option<Content> {
         if patch.number > self.page_count || patch.replaces_page() {
             return patch.applied_to(&ZEROS).map(Content::Whole);
         }
@@ -328,9 +337,9 @@ impl Version {
             return patch.applied_to(&old).map(Content::Whole);
         }
         let earlier = match self.dirty.get(patch.number) {
-            Some(Content::Patched(earlier)) => Some(&**earlier),
+            Some(Content::Patched(earlier)) => Some(earlier),
             _ => None,
         };
-        Some(Content::Patched(Arc::new(Patched::new(earlier, patch))))
+        Some(Content::Patched(Arc::new(Patched::new(earlier, self.base().generation, generation, patch))))
     }
 }

@@ -4,17 +4,26 @@
 //! delta = pages before: u32, pages after: u32, patch*       (in page order; page 0 is the header)
 //! patch = page: u32, checksum of the result: u32, length: u16, range*
 //! range = offset: u16, length: u16, bytes
+//!       | 0xffff, length: u16, move*                        (from format 14, and not in the header)
 //! ```
+//!
+//! Each range works on what the one before has left. [Moves](moves) read the page, so a patch must be applied just once.
 //!
 //! The checksum is of the patched page, not of the patch, so a delta replayed on the wrong version
 //! is an error and never a wrong row.
 
-use std::sync::{Arc, OnceLock};
+mod matching;
+mod moves;
+mod patched;
+
+use std::sync::Arc;
 
 use bytes::Bytes;
+pub use patched::Patched;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
+    image::Generation,
     page::{HEADER_SIZE, PAGE_SIZE, Page, PageNumber, copy_of},
     rows::Attached,
 };
@@ -22,6 +31,11 @@ use crate::{
 /// The page number under which the file header is patched.
 pub const HEADER: PageNumber = 0;
 const RANGE_PREFIX: usize = 4;
+/// Stands for the offset of a range that holds moves.
+const MOVES: usize = 0xffff;
+const FIRST_FORMAT_WITH_MOVES: u8 = 14;
+/// Moves would save too little of a patch that is no longer than this.
+const SHORT_PATCH_BYTES: usize = 64;
 /// An empty range, which no comparison gives.
 const LEFT_OUT: [u8; RANGE_PREFIX] = [0; RANGE_PREFIX];
 
@@ -118,6 +132,13 @@ impl Encoder {
                 Some(old) => push_differences(bytes, old, new),
                 None => push_range(bytes, 0, new),
             }
+            if let Some(old) = old
+                && bytes.len() - start > SHORT_PATCH_BYTES
+                && !may_leave_out
+                && bucket::format::active() >= FIRST_FORMAT_WITH_MOVES
+            {
+                shorten_by_moves(bytes, start, old, new);
+            }
             let length = bytes.len() - start;
             if may_leave_out && length > 0 && is_rewritten(number, length, pages_before) {
                 bytes.truncate(start);
@@ -128,8 +149,10 @@ impl Encoder {
         self.left_out += left_out;
     }
 
-    pub fn repeat(&mut self, number: PageNumber, patched: &Patched) {
-        self.patch(number, patched.checksum, |bytes| bytes.extend(&patched.ranges));
+    /// Adds the patches that came after `since`, as one.
+    pub fn repeat(&mut self, number: PageNumber, patched: &Patched, since: Generation) {
+        let (ranges, checksum) = patched.joined(since);
+        self.patch(number, checksum, |bytes| bytes.extend(ranges));
     }
 
     pub fn copy(&mut self, patch: Patch) {
@@ -167,6 +190,20 @@ fn push_range(out: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
     out.extend_from_slice(bytes);
 }
 
+/// `out` has a patch's ranges from `start` on. If they are shorter after some moves, they are replaced.
+fn shorten_by_moves(out: &mut Vec<u8>, start: usize, old: &[u8], new: &[u8]) {
+    let (Ok(old), Ok(new)) = (old.try_into(), new.try_into()) else { return };
+    let Some(found) = matching::find(old, new).filter(|found| !found.is_empty()) else { return };
+    let (mut guess, mut encoded, end) = (*old, Vec::with_capacity(8 * found.len()), out.len());
+    found.into_iter().for_each(|it| it.encode(&mut encoded));
+    if encoded.len() < end - start && moves::apply(&mut guess, &encoded).is_some() {
+        push_range(out, MOVES, &encoded);
+        push_differences(out, &guess, new);
+        let longer = if out.len() - end < end - start { start..end } else { end..out.len() };
+        out.drain(longer);
+    }
+}
+
 /// Ranges end at the first whole word that is equal, since a shorter gap costs less than a prefix.
 fn push_differences(out: &mut Vec<u8>, old: &[u8], new: &[u8]) {
     let mut at = 0;
@@ -181,13 +218,15 @@ fn push_differences(out: &mut Vec<u8>, old: &[u8], new: &[u8]) {
     }
 }
 
+/// `!=` would call the C library.
+fn differ<const N: usize>(old: &[u8; N], new: &[u8; N]) -> bool {
+    old.iter().zip(new).fold(0, |all, (old, new)| all | (old ^ new)) != 0
+}
+
 fn first_difference(old: &[u8], new: &[u8], from: usize) -> Option<usize> {
     fn equal_prefix<const STEP: usize>(old: &[u8], new: &[u8], from: usize) -> usize {
         let steps = old[from..].as_chunks::<STEP>().0.iter().zip(new[from..].as_chunks::<STEP>().0);
-        // `==` would call the C library for each step.
-        let differences =
-            |old: &[u8; STEP], new| old.iter().zip(new).fold(0, |all, (old, new)| all | (old ^ new));
-        from + STEP * steps.take_while(|(old, new)| differences(old, *new) == 0).count()
+        from + STEP * steps.take_while(|(old, new)| !differ(old, new)).count()
     }
     let from = equal_prefix::<8>(old, new, equal_prefix::<128>(old, new, from));
     (from..new.len()).find(|&index| old[index] != new[index])
@@ -221,10 +260,15 @@ fn take_range<'a>(ranges: &mut &'a [u8]) -> Option<(usize, &'a [u8])> {
     Some((u16::from_le_bytes(take(ranges)?).into(), take_counted(ranges)?))
 }
 
-fn overwrite(target: &mut [u8], mut ranges: &[u8]) {
+/// `None` if some moves do not fit.
+fn overwrite(target: &mut [u8], mut ranges: &[u8]) -> Option<()> {
     while let Some((offset, bytes)) = take_range(&mut ranges) {
-        target[offset..offset + bytes.len()].copy_from_slice(bytes);
+        match offset {
+            MOVES => moves::apply(target.try_into().ok()?, bytes)?,
+            _ => target[offset..offset + bytes.len()].copy_from_slice(bytes),
+        }
     }
+    Some(())
 }
 
 impl<'a> Delta<'a> {
@@ -262,9 +306,13 @@ impl Patch<'_> {
 
     fn is_in_bounds(&self) -> bool {
         let size = if self.number == HEADER { HEADER_SIZE } else { PAGE_SIZE };
+        let fits = |(offset, bytes): (usize, &[u8])| match offset {
+            MOVES => self.number != HEADER,
+            _ => offset + bytes.len() <= size,
+        };
         let mut ranges = self.ranges;
         while !ranges.is_empty() {
-            if take_range(&mut ranges).is_none_or(|(offset, bytes)| offset + bytes.len() > size) {
+            if !take_range(&mut ranges).is_some_and(fits) {
                 return false;
             }
         }
@@ -279,14 +327,14 @@ impl Patch<'_> {
 
     /// Whether the result owes nothing to the old page.
     pub fn replaces_page(&self) -> bool {
-        take_range(&mut { self.ranges }).is_some_and(|(_, bytes)| bytes.len() == PAGE_SIZE)
+        take_range(&mut { self.ranges })
+            .is_some_and(|(offset, bytes)| offset == 0 && bytes.len() == PAGE_SIZE)
     }
 
     /// Returns whether the result is the one that the patch was made for.
     #[must_use]
     pub fn apply(&self, target: &mut [u8]) -> bool {
-        overwrite(target, self.ranges);
-        checksum(target) == self.checksum
+        overwrite(target, self.ranges).is_some() && checksum(target) == self.checksum
     }
 
     pub fn applied_to(&self, old: &Page) -> Option<Page> {
@@ -295,47 +343,5 @@ impl Patch<'_> {
     }
 }
 
-/// A page of the snapshot that was patched while it was not at hand, as happens in recovery.
-///
-/// The ranges hold everything written since the snapshot, so they give the same result on any
-/// later snapshot of the same history, and survive a rebase.
-pub struct Patched {
-    ranges: Vec<u8>,
-    checksum: u32,
-    resolved: OnceLock<Page>,
-}
-
-impl Patched {
-    pub fn new(earlier: Option<&Patched>, patch: Patch) -> Self {
-        let mut ranges = [earlier.map_or(&[][..], |earlier| &earlier.ranges), patch.ranges].concat();
-        // Squashed ranges are longest when every other byte is written.
-        if ranges.len() > PAGE_SIZE / 2 * (RANGE_PREFIX + 1) + PAGE_SIZE / 2 {
-            ranges = squash(&ranges);
-        }
-        Self { ranges, checksum: patch.checksum, resolved: OnceLock::new() }
-    }
-
-    pub fn resolved(&self) -> Option<&Page> {
-        self.resolved.get()
-    }
-
-    /// `None` if `base` is not the page that the patches were made for.
-    pub fn resolve(&self, number: PageNumber, base: &Page) -> Option<Page> {
-        let page = Patch { number, checksum: self.checksum, ranges: &self.ranges }.applied_to(base)?;
-        Some(self.resolved.get_or_init(|| page).clone())
-    }
-}
-
-/// The same effect without overlaps. A byte was written if it comes out the same on two backgrounds.
-fn squash(ranges: &[u8]) -> Vec<u8> {
-    let (mut on_zeros, mut on_ones) = ([0; PAGE_SIZE], [0xff; PAGE_SIZE]);
-    overwrite(&mut on_zeros, ranges);
-    overwrite(&mut on_ones, ranges);
-    let written = |index: &usize| on_zeros[*index] == on_ones[*index];
-    let (mut squashed, mut end) = (Vec::new(), 0);
-    while let Some(start) = (end..PAGE_SIZE).find(written) {
-        end = start + (start..PAGE_SIZE).take_while(written).count();
-        push_range(&mut squashed, start, &on_zeros[start..end]);
-    }
-    squashed
-}
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,59 @@
+//! Pages that a successor has patched without reading them.
+
+mod common;
+
+use bytes::Bytes;
+use common::{Owner, World, exported};
+use pages::{Image, Tuning};
+
+/// Each puts an entry in the middle of an index's leaf, and changes a row's length.
+async fn write(owner: &mut Owner, steps: std::ops::Range<u32>) -> Vec<Bytes> {
+    let mut log = Vec::new();
+    for step in steps {
+        let (id, k) = (1 + step % 700, step * 7919 % 1_000_003);
+        let sql = format!("UPDATE t SET k = {k}, v = {step} || substr(v, -150) WHERE id = {id}");
+        log.push(owner.write(&sql).await);
+    }
+    log
+}
+
+fn replayed(image: &Image, log: &[Bytes]) -> Image {
+    let mut image = image.clone();
+    log.iter().for_each(|delta| image.apply(delta).unwrap());
+    image
+}
+
+async fn assert_same(image: &Image, expected: &Image) {
+    let mut file = Vec::new();
+    let outcome = image.export(&mut file).await;
+    assert!(outcome.is_ok() && file == exported(expected).await, "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn patches_that_a_later_snapshot_holds_are_not_applied_again() {
+    let world = World::new(1, Tuning::default());
+    let mut owner = world.load(64 << 20, 3000).await;
+    // With no cache, no page is at hand to be patched at once.
+    let mut successor = world.open(&world.node(0), 2).await.unwrap();
+    successor.tip = replayed(&successor, &write(&mut owner, 0..300).await);
+    let ahead = replayed(&successor, &write(&mut owner, 300..600).await);
+    let ahead = successor.snapshot().await.rebase(&ahead);
+    let (then, further) = (owner.tip.clone(), replayed(&ahead, &write(&mut owner, 600..900).await));
+    assert_same(&ahead, &then).await;
+    assert_same(&further, &owner).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_is_made_of_pages_with_any_number_of_patches() {
+    for steps in [30, 30_000] {
+        let world = World::new(1, Tuning::default());
+        let mut owner = world.load(64 << 20, 3000).await;
+        let mut successor = world.open(&world.node(0), 2).await.unwrap();
+        successor.tip = replayed(&successor, &write(&mut owner, 0..20).await);
+        let ahead = replayed(&successor, &write(&mut owner, 20..steps).await);
+        let fork = successor.snapshot().await.rebase(&ahead).fork().await.unwrap();
+        let mut copy = Image::empty();
+        world.node(0).apply("00/shard/copy/", &mut copy, &fork.into_delta(None)).unwrap();
+        assert_same(&copy, &owner).await;
+    }
+}
