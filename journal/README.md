@@ -87,6 +87,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [Counting memory where it really goes](memory-budget.md) | current |
 | storage | [A group's snapshots share a pack, until the horizon has passed it](packs.md) | current |
 | storage | [Collecting pages, and testing that it is safe](page-garbage.md) | current |
+| storage | [A patch says where a page's cells have gone](patches-that-move-cells.md) | current |
 | storage | [A miss reads only its page's sectors, in a batch](reading-single-pages.md) | current |
 | storage | [Finding all of a transaction's missing pages in one run](scouting.md) | current |
 | storage | [The layout of a snapshot](snapshot-layout.md) | current |
@@ -219,7 +220,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [A tiny node outgrows its memory](bug-a-tiny-node-outgrows-its-memory.md) | open |
 | storage | [Cases that the fixes for damage and erasure left](bug-what-damage-and-size-still-keep.md) | open |
 | history | [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md) | open |
-| sql | [A column named oid cannot be added to a heap](bug-a-column-named-oid-cannot-be-added.md) | open |
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
 | sql | [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md) | open |
 | sql | [Two merchants' oids can overlap](bug-small-differences-that-give-no-error.md) | open |
@@ -422,6 +422,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A cascade fired its partitions' statement triggers](bug-a-cascade-fired-its-partitions-statement-triggers.md) | fixed |
 | sql | [A catalog query for one merchant quietly read another's, and found nothing](bug-a-catalog-filter-read-the-wrong-merchant.md) | fixed |
 | sql | [A change of type ran USING twice, and checked constraints half way](bug-a-change-of-type-ran-using-twice.md) | fixed |
+| sql | [A column named oid could not be added to a heap](bug-a-column-named-oid-cannot-be-added.md) | fixed |
 | sql | [A key that was computed from constants lost its index](bug-a-computed-key-lost-its-index.md) | fixed |
 | sql | [A pooled connection went on reading the merchant that a catalog query had named](bug-a-connection-stuck-to-a-catalog.md) | fixed |
 | sql | [A large COPY saw its own rows](bug-a-copy-in-pieces-saw-its-own-rows.md) | fixed |

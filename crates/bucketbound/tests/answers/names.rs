@@ -44,10 +44,3 @@ async fn play(script: &str) -> Result<()> {
     assert!(problems.is_empty(), "{}", problems.join("\n"));
     Ok(())
 }
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "ADD oid int\n    refused")]
-async fn known_bug_a_column_named_oid_cannot_be_added_to_a_heap() {
-    crate::written::differs("CREATE TABLE t (id text PRIMARY KEY, note text)\nALTER TABLE t ADD oid int")
-        .await;
-}

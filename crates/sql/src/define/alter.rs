@@ -399,12 +399,10 @@ impl Definer<'_> {
             };
         }
         let default = shared.as_deref().unwrap_or("NULL");
-        self.sqlite(&format!(
-            "ALTER TABLE {name} ADD COLUMN {} DEFAULT ({default})",
-            layout::column_definition(table, position)
-        ))?;
+        let stored = layout::column(table, position);
+        self.runner.connection.add_column(&name, &stored, column.ty.storage(), default)?;
         if shared.is_none() {
-            self.run(&format!("UPDATE {name} AS t SET {} = {}", layout::column(table, position), value.sql))?;
+            self.run(&format!("UPDATE {name} AS t SET {stored} = {}", value.sql))?;
         }
         if column.not_null && default == "NULL" {
             self.validate_not_null(table, position)?;

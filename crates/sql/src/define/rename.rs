@@ -147,12 +147,7 @@ impl Definer<'_> {
         let table = self.catalog.table_mut(id);
         let old = layout::column(table, position);
         table.columns[position].name = name;
-        let sql = format!(
-            "ALTER TABLE {} RENAME COLUMN {old} TO {}",
-            layout::table(table),
-            layout::column(table, position)
-        );
-        self.sqlite(&sql)
+        self.runner.connection.rename_column(&layout::table(table), &old, &layout::column(table, position))
     }
 }
 

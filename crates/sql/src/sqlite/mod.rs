@@ -1,6 +1,7 @@
 //! A SQLite connection that speaks our values and calls our functions.
 
 mod callbacks;
+mod columns;
 pub mod context;
 pub mod draft;
 pub mod estimates;

@@ -54,3 +54,45 @@ CREATE FUNCTION fee(i int) RETURNS int LANGUAGE sql AS 'SELECT i + 1'; CREATE DO
 SELECT DISTINCT ON (x) fee(x) FROM unnest(ARRAY[1, 2]) x
 ? SELECT d '5'
 ? SELECT fee(1), pg_current_wal_lsn() IS NULL
+
+## A column named oid or _rowid_ is added to, renamed in and dropped from a heap
+CREATE TABLE t (id text PRIMARY KEY, note text); INSERT INTO t VALUES ('7', '"oid"'), ('8', 'it''s')
+ALTER TABLE t ADD oid int DEFAULT 5, ADD _rowid_ text DEFAULT '"oid" "_rowid_"'
+CREATE UNIQUE INDEX only_one ON t (oid, lower(_rowid_)) WHERE note = '"oid"' AND oid > 0
+SELECT * FROM t ORDER BY id
+BEGIN; ALTER TABLE t RENAME oid TO gone; SELECT gone FROM t; ROLLBACK
+SELECT oid, _rowid_ FROM t
+ALTER TABLE t RENAME oid TO amount; ALTER TABLE t RENAME note TO oid
+INSERT INTO t VALUES ('9', '"oid"')
+INSERT INTO t VALUES ('9', '"amount"')
+ALTER TABLE t DROP _rowid_; ALTER TABLE t RENAME oid TO _rowid_; ALTER TABLE t ADD oid bigserial
+ALTER TABLE t ALTER amount TYPE bigint USING amount + oid
+SELECT * FROM t ORDER BY id
+
+## A column named oid or _rowid_ is added to, renamed in and dropped from a table with a number as its key
+CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t VALUES ('7', '"oid"'), ('8', 'it''s')
+ALTER TABLE t ADD oid int DEFAULT 5, ADD _rowid_ text DEFAULT '"oid" "_rowid_"'
+CREATE UNIQUE INDEX only_one ON t (oid, lower(_rowid_)) WHERE note = '"oid"' AND oid > 0
+SELECT * FROM t ORDER BY id
+BEGIN; ALTER TABLE t RENAME oid TO gone; SELECT gone FROM t; ROLLBACK
+SELECT oid, _rowid_ FROM t
+ALTER TABLE t RENAME oid TO amount; ALTER TABLE t RENAME note TO oid
+INSERT INTO t VALUES ('9', '"oid"')
+INSERT INTO t VALUES ('9', '"amount"')
+ALTER TABLE t DROP _rowid_; ALTER TABLE t RENAME oid TO _rowid_; ALTER TABLE t ADD oid bigserial
+ALTER TABLE t ALTER amount TYPE bigint USING amount + oid
+SELECT * FROM t ORDER BY id
+
+## A column named oid or _rowid_ is added to, renamed in and dropped from a table of that name with no key
+CREATE TABLE oid (id int, note text); INSERT INTO oid VALUES ('7', '"oid"'), ('8', 'it''s')
+ALTER TABLE oid ADD oid int DEFAULT 5, ADD _rowid_ text DEFAULT '"oid" "_rowid_"'
+CREATE UNIQUE INDEX only_one ON oid (oid, lower(_rowid_)) WHERE note = '"oid"' AND oid > 0
+SELECT * FROM oid ORDER BY id
+BEGIN; ALTER TABLE oid RENAME oid TO gone; SELECT gone FROM oid; ROLLBACK
+SELECT oid, _rowid_ FROM oid
+ALTER TABLE oid RENAME oid TO amount; ALTER TABLE oid RENAME note TO oid
+INSERT INTO oid VALUES ('9', '"oid"')
+INSERT INTO oid VALUES ('9', '"amount"')
+ALTER TABLE oid DROP _rowid_; ALTER TABLE oid RENAME oid TO _rowid_; ALTER TABLE oid ADD oid bigserial
+ALTER TABLE oid ALTER amount TYPE bigint USING amount + oid
+SELECT * FROM oid ORDER BY id
