@@ -160,6 +160,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | speed | [A node schedules its own tasks, and each database's writes have one lane](a-scheduler-of-our-own.md) | current |
 | speed | [Less work round SQLite for each statement](compiled-plans.md) | current |
 | speed | [Less work for each value, counted in instructions](counting-the-engines-instructions.md) | current |
+| speed | [A payment has no task while it waits for the bucket](counting-votes-as-they-are-read.md) | current |
 | speed | [Where a transaction's CPU goes, and what did not save any](cpu-per-transaction.md) | current |
 | speed | [The first whole version](first-version.md) | current |
 | speed | [Sending less for each statement, and writing replies at the owner, gained nothing](forwarding-a-whole-transaction.md) | current |

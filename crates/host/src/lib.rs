@@ -17,7 +17,7 @@ mod usage;
 use std::{sync::Arc, time::Duration};
 
 pub use fair::{Admission, Counted, Debts, FairQueue, Stage, TenantThreads, Thread, UnderWay, give_way};
-use futures::future::BoxFuture;
+use futures::{FutureExt, future::BoxFuture};
 pub use lanes::{Lanes, Pushed};
 pub use network::{Access, ConnectError, LONGEST_SILENCE, Network, Outgoing, Stream, Tcp, bind, set_options};
 pub use real::{RealMachine, start_serving};
@@ -204,6 +204,14 @@ impl Host {
     /// The same for a client's work.
     pub fn spawn_for(&self, work: Work, task: impl Future<Output = ()> + Send + 'static) {
         self.machine.spawn_for(work, Box::pin(task));
+    }
+
+    /// The same, but it runs here until it first has to wait. So one that never has to costs no task.
+    pub fn begin_for(&self, work: Work, task: impl Future<Output = ()> + Send + 'static) {
+        let mut task = Box::pin(task);
+        if (&mut task).now_or_never().is_none() {
+            self.machine.spawn_for(work, task);
+        }
     }
 
     /// Starts a task that also ends when this scope is stopped.

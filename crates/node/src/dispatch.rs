@@ -17,7 +17,7 @@ use crate::{
         refusal::{Cause, Refusal},
     },
     shard::state::Shard,
-    txn::{past::Question, repin::Repinning},
+    txn::{participant::Order, past::Question, repin::Repinning},
 };
 
 impl Handler for Incarnation {
@@ -38,11 +38,17 @@ impl Handler for Incarnation {
                     Box::pin(this.run_and_park(request, caller, this.host.now())).await
                 });
             }
+            Request::Owner { task: Task::Coordinate(plan), .. } if !plan.only_reads() => {
+                self.host.spawn_for(Work::Payments, async move { Box::pin(this.pay(request, caller)).await });
+            }
+            &Request::Prepare { hold, txn, stamp, goal, reached, has_slow_voter, ref voters } => {
+                let order = Order { txn, voters: voters.clone(), stamp, goal, reached, has_slow_voter };
+                self.participant.prepare(hold, order, caller);
+            }
             _ => {
                 let work = match request {
                     Request::Owner { task: Task::Step { .. }, .. } => Work::Steps,
-                    Request::Owner { task: Task::Coordinate(..) | Task::Lock(..), .. }
-                    | Request::Prepare { .. } => Work::Payments,
+                    Request::Owner { task: Task::Coordinate(..) | Task::Lock(..), .. } => Work::Payments,
                     _ => Work::Node,
                 };
                 self.host.spawn_for(work, async move {
@@ -60,12 +66,7 @@ impl Handler for Incarnation {
                 let deadline = Deadline::with(patience, self.host.now());
                 Box::pin(self.as_owner(shard, task, creates, resolve, deadline, cancel.unwrap_or_default()))
             }
-            Request::Prepare { hold, txn, stamp, goal, reached, has_slow_voter, voters } => {
-                let deadline = has_slow_voter.then(|| self.decisions.allow_for_own_slow_vote());
-                Box::pin(async move {
-                    plain(self.participant.prepare(hold, (txn, voters), stamp, goal, reached, deadline).await)
-                })
-            }
+            Request::Prepare { .. } => unreachable!("it is served elsewhere"),
             Request::Term { least } => Box::pin(async move { plain(self.sequencing.offer_term(least)) }),
             Request::Inquire(inquiry) => {
                 Box::pin(async move { plain(Ok(Reply::Report(self.sequencing.report(inquiry)))) })
@@ -229,6 +230,18 @@ impl Incarnation {
         match self.local.run_alone(&shard, part.clone(), *goal, deadline, &caller.cancel).await {
             Ok((results, awaited)) => self.parking.park(shard, results, awaited, caller),
             Err(refusal) => caller.respond(Response { result: Err(refusal), heat: Some(shard.heat()) }),
+        }
+    }
+
+    /// Ends once the payment has been prepared, which is long before its caller hears.
+    async fn pay(&self, request: Request, caller: Caller) {
+        let Request::Owner { shard, task, patience, creates, resolve } = request else { return };
+        let deadline = Deadline::with(patience, self.host.now());
+        let entered = self.enter(&shard, &task, creates, resolve, deadline, &caller.cancel).await;
+        let Task::Coordinate(plan) = task else { return };
+        match entered {
+            Ok(shard) => self.coordinator.begin(plan, deadline, shard, caller).await,
+            Err(refusal) => caller.refuse(refusal),
         }
     }
 

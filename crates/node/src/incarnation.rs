@@ -256,6 +256,7 @@ impl Incarnation {
     fn start_tasks(self: &Arc<Self>, cx: Context, probation: Option<Probation>) {
         let host = &self.host;
         host.duty(self.resolver.clone().resolve_late(PeerSequencers(self.sequencing.clone())));
+        host.duty(self.decisions.clone().run_callbacks());
         let peers = self.peers.clone();
         host.duty(self.resolver.clone().keep_telling(move |it| peers.tell_all(&Notice::Sealed(it))));
         host.duty(Server::new(&cx, &self.peers, self.clone()).accept_peers());

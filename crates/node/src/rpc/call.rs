@@ -37,7 +37,7 @@ pub trait Handler: Send + Sync {
     /// Responds to the caller in due course.
     fn serve(self: Arc<Self>, request: Request, caller: Caller);
 
-    /// The same in the caller's own task, unless the request [is for a lane](Request::is_for_lane).
+    /// The same in the caller's own task, unless the request is a prepare or [is for a lane](Request::is_for_lane).
     /// The future is boxed because a coordinator calls its own node.
     fn handle(&self, request: Request, cancel: Option<Cancel>) -> BoxFuture<'_, Response>;
 
@@ -49,6 +49,46 @@ pub trait Handler: Send + Sync {
 pub enum Returned {
     Whole(Response),
     InPieces(Box<Large>),
+}
+
+/// Whom a call's response is given to. Dropping it says that the call is lost.
+pub enum Waiting {
+    Task(oneshot::Sender<Returned>),
+    Callback(Callback),
+}
+
+impl Waiting {
+    pub fn give(self, returned: Returned) {
+        match (self, returned) {
+            (Self::Task(task), returned) => drop(task.send(returned)),
+            (Self::Callback(callback), Returned::Whole(response)) => callback.call(Ok(response)),
+            (Self::Callback(callback), Returned::InPieces(_)) => callback.call(Err(CallError::NoRoom)),
+        }
+    }
+}
+
+/// Hears how a call has ended, exactly once, in whichever task learns that. So it must be brief, and the call
+/// must be one of the cluster's own, whose responses come whole.
+pub struct Callback(Option<Box<dyn FnOnce(Ended) + Send + Sync>>);
+
+type Ended = Result<Response, CallError>;
+
+impl Callback {
+    pub fn new(hear: impl FnOnce(Ended) + Send + Sync + 'static) -> Self {
+        Self(Some(Box::new(hear)))
+    }
+
+    pub fn call(mut self, ended: Ended) {
+        self.0.take().expect("only this and dropping take it")(ended);
+    }
+}
+
+impl Drop for Callback {
+    fn drop(&mut self) {
+        if let Some(hear) = self.0.take() {
+            hear(Err(CallError::Lost));
+        }
+    }
 }
 
 /// A connection that a peer has made to us.
@@ -67,11 +107,15 @@ pub struct Caller {
 }
 
 enum Way {
-    Here(oneshot::Sender<Returned>),
+    Here(Waiting),
     Peer { connection: Arc<Accepted>, call: u64, tenant: Option<Arc<str>> },
 }
 
 impl Caller {
+    pub fn here(cancel: Cancel, waiting: Waiting) -> Self {
+        Self { cancel, room: None, way: Way::Here(waiting) }
+    }
+
     /// The `tenant` pays for a large response.
     pub fn peer(connection: &Arc<Accepted>, call: u64, tenant: Option<Arc<str>>) -> Self {
         Self {
@@ -94,7 +138,7 @@ impl Caller {
 
     pub fn respond(self, response: Response) {
         match self.way {
-            Way::Here(caller) => drop(caller.send(Returned::Whole(response))),
+            Way::Here(waiting) => waiting.give(Returned::Whole(response)),
             Way::Peer { connection, call, tenant } => {
                 let Accepted { host, outbox, incoming } = &*connection;
                 if matches!(response.result, Ok(Reply::Changes(_))) {
@@ -131,7 +175,7 @@ impl Asked {
     ) -> Self {
         let ((respond, returned), cancel) = (oneshot::channel(), Cancel::default());
         cancel.allow(host, time_left);
-        handler.serve(request, Caller { cancel: cancel.clone(), room: None, way: Way::Here(respond) });
+        handler.serve(request, Caller::here(cancel.clone(), Waiting::Task(respond)));
         Self { returned, sent: None, callee: Some(Callee::Here(cancel)) }
     }
 

@@ -17,7 +17,7 @@ use protocol::IncarnationId;
 use tokio::sync::{Notify, oneshot};
 
 use super::{
-    call::{Asked, CallError, Returned},
+    call::{Asked, CallError, Callback, Returned, Waiting},
     channel::{Frame, Inbox, Outbox},
     crowd,
     large::Assembly,
@@ -47,7 +47,7 @@ pub(super) type Route = Vec<IncarnationId>;
 
 struct Connection {
     outbox: Arc<Outbox>,
-    calls: Map<u64, oneshot::Sender<Returned>>,
+    calls: Map<u64, Waiting>,
     route: Route,
 }
 
@@ -210,13 +210,14 @@ impl Link {
         }
     }
 
-    /// Fails with how long a connection is worth waiting for.
+    /// Fails with how long a connection is worth waiting for, and has then not called `waiting`.
     fn open_call(
         &self,
         peers: &Peers,
         request: &Request,
-    ) -> Result<(Arc<Outbox>, u64, oneshot::Receiver<Returned>), Duration> {
-        let ((respond, returned), now) = (oneshot::channel(), peers.host.now());
+        waiting: impl FnOnce() -> Waiting,
+    ) -> Result<(Arc<Outbox>, u64), Duration> {
+        let now = peers.host.now();
         let state = &mut *self.state.lock();
         let patience = if peers.host.is_stopped() { Duration::ZERO } else { state.until_silent(now) };
         let is_unresponsive = state.silent_for(now) >= state.patience;
@@ -228,13 +229,33 @@ impl Link {
             return Err(Duration::ZERO);
         }
         state.last_call += 1;
-        connection.calls.insert(state.last_call, respond);
-        Ok((connection.outbox.clone(), state.last_call, returned))
+        if matches!(request, Request::Prepare { .. } | Request::Owner { task: Task::Lock(..), .. }) {
+            state.pressing_call = state.last_call;
+        }
+        connection.calls.insert(state.last_call, waiting());
+        Ok((connection.outbox.clone(), state.last_call))
+    }
+
+    /// See [`Peers::call_back`].
+    pub fn call_back(
+        &self,
+        peers: &Peers,
+        request: Request,
+        callback: Callback,
+    ) -> Option<(Request, Callback)> {
+        let mut callback = Some(callback);
+        let waiting = || Waiting::Callback(callback.take().expect("it is asked for once"));
+        let Ok((outbox, id)) = self.open_call(peers, &request, waiting) else {
+            return Some(request).zip(callback);
+        };
+        outbox.send_call(&peers.host, id, request, None);
+        None
     }
 
     /// See [`Peers::launch`].
     pub fn launch(&self, peers: &Peers, request: Request, time_left: Option<Duration>) -> Option<Asked> {
-        let (outbox, id, returned) = self.open_call(peers, &request).ok()?;
+        let (respond, returned) = oneshot::channel();
+        let (outbox, id) = self.open_call(peers, &request, || Waiting::Task(respond)).ok()?;
         let sent = outbox.send_call(&peers.host, id, request, time_left);
         Some(Asked::of_peer(returned, sent, Some((outbox, id))))
     }
@@ -246,9 +267,9 @@ impl Link {
         cancel: Option<&Cancel>,
     ) -> Result<Response, CallError> {
         let (outbox, id, returned) = loop {
-            let connected = self.connected.notified();
-            match self.open_call(peers, &request) {
-                Ok(opened) => break opened,
+            let (connected, (respond, returned)) = (self.connected.notified(), oneshot::channel());
+            match self.open_call(peers, &request, || Waiting::Task(respond)) {
+                Ok((outbox, id)) => break (outbox, id, returned),
                 Err(Duration::ZERO) if peers.host.is_stopped() || self.patience().is_zero() => {
                     return Err(CallError::NotSent);
                 }
@@ -256,9 +277,6 @@ impl Link {
                 Err(patience) => peers.host.timeout(patience, connected).await,
             };
         };
-        if matches!(request, Request::Prepare { .. } | Request::Owner { task: Task::Lock(..), .. }) {
-            self.state.lock().pressing_call = id;
-        }
         let time_left = cancel.and_then(|cancel| cancel.time_left(&peers.host));
         let sent = outbox.send_call(&peers.host, id, request, time_left);
         Asked::of_peer(returned, sent, cancel.map(|_| (outbox, id))).response(&peers.host, cancel).await
@@ -489,7 +507,7 @@ impl Link {
     fn respond(&self, id: u64, returned: Returned) -> io::Result<()> {
         let caller =
             self.state.lock().connection.as_mut().and_then(|connection| connection.calls.remove(&id));
-        let _ = caller.ok_or(io::ErrorKind::InvalidData)?.send(returned);
+        caller.ok_or(io::ErrorKind::InvalidData)?.give(returned);
         Ok(())
     }
 }

@@ -16,7 +16,7 @@ use protocol::{Decisions, IncarnationId, Log, Member, Members};
 
 pub use super::call::CallError;
 use super::{
-    call::{Asked, Handler},
+    call::{Asked, Callback, Caller, Handler, Waiting},
     channel::{Card, Frame},
     hiccups::Hiccups,
     incoming::Incoming,
@@ -105,6 +105,27 @@ impl Peers {
         match node == self.me {
             true => Some(Asked::here(self.handler.upgrade()?, &self.host, request, time_left)),
             false => self.links.read().get(&node)?.launch(self, request, time_left),
+        }
+    }
+
+    /// Makes a call with no task to wait for it. Gives both back if there is no connection at this moment.
+    #[must_use]
+    pub fn call_back(
+        &self,
+        node: IncarnationId,
+        request: Request,
+        callback: Callback,
+    ) -> Option<(Request, Callback)> {
+        if node == self.me {
+            self.handler
+                .upgrade()?
+                .serve(request, Caller::here(Cancel::default(), Waiting::Callback(callback)));
+            return None;
+        }
+        let link = self.links.read().get(&node).cloned();
+        match link {
+            Some(link) => link.call_back(self, request, callback),
+            None => Some((request, callback)),
         }
     }
 

@@ -182,7 +182,7 @@ pub enum Goal {
 }
 
 /// A transaction over several shards.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Plan {
     pub parts: Vec<Arc<Part>>,
     /// The part of each statement, in the client's order.

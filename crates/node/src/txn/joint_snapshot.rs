@@ -27,7 +27,7 @@ use host::{Host, Set};
 use pages::Image;
 use protocol::{Cut, Decision, Frontier, IncarnationId, Outcome, Tip, TxnId};
 
-use super::coordinator::{Coordinator, merge};
+use super::{ballots::merge, coordinator::Coordinator};
 use crate::{
     cluster::routes::Router,
     proof::Proven,

@@ -63,23 +63,22 @@ pub struct Locked {
     pub reached: usize,
 }
 
-/// One attempt's locks and rehearsals, which are released unless prepares have used them.
+/// One attempt's locks and rehearsals, which are released when it is dropped.
 pub struct Locks<'a> {
     locking: &'a Locking,
     /// In the order in which they were taken.
-    pub held: Vec<Locked>,
+    held: Vec<Locked>,
     rehearsed: Vec<(IncarnationId, Token)>,
-    pub used: bool,
     /// Each part's token is this plus its index.
     first_token: u64,
     renewed_at: Instant,
 }
 
 impl Locks<'_> {
-    /// Returns the results in the order of the plan's parts, and puts the locks in that order too.
-    pub fn take_answers(&mut self) -> Vec<Results> {
-        self.held.sort_by_key(|locked| locked.part);
-        self.held.iter_mut().map(|locked| std::mem::take(&mut locked.results)).collect()
+    /// For prepares, which release them.
+    pub fn into_held(mut self) -> Vec<Locked> {
+        self.rehearsed.clear();
+        std::mem::take(&mut self.held)
     }
 
     fn token(&self, part: usize) -> Token {
@@ -114,9 +113,7 @@ impl Locks<'_> {
 
 impl Drop for Locks<'_> {
     fn drop(&mut self) {
-        if !self.used {
-            self.tell_all(Notice::Release);
-        }
+        self.tell_all(Notice::Release);
     }
 }
 
@@ -193,7 +190,7 @@ impl Locking {
             }
             let (first_token, renewed_at) = (self.host.random(), self.host.now());
             let (held, rehearsed) = (Vec::with_capacity(plan.parts.len()), Vec::new());
-            let mut locks = Locks { locking: self, held, rehearsed, used: false, first_token, renewed_at };
+            let mut locks = Locks { locking: self, held, rehearsed, first_token, renewed_at };
             if has_rehearsed && behind_rows.is_some() && self.host.now() - began >= INSISTS_AFTER {
                 Box::pin(self.insist(plan, progress, &mut locks, cancel)).await?;
             } else if progress.iter().any(|part| part.must_rehearse) {

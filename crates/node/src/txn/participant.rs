@@ -1,4 +1,4 @@
-//! A shard's side of a cross-shard transaction: lock and run, then prepare, release and vote.
+//! A shard's side of a cross-shard transaction: lock and run, then prepare, release and [vote](super::voter).
 //!
 //! The lock is released as soon as the prepare is appended. Later transactions build on it at
 //! once and settle only after it does. Holding the lock until the decision would allow a shard
@@ -7,18 +7,21 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use host::Host;
+use host::{Host, Work};
 use pages::Image;
 use protocol::{
-    Clock, Decision, Decisions, Durability, Gate, IncarnationId, Log, Outcome, Position, Ticket, Timestamp,
-    Tip, TxnId,
+    Clock, Decision, Decisions, IncarnationId, Log, Outcome, Position, Ticket, Timestamp, Tip, TxnId,
 };
 
-use super::holds::{Hold, Holds};
+use super::{
+    holds::{Hold, Holds},
+    voter::{Prepared, Voter},
+};
 use crate::{
     health::Health,
     rpc::{
-        message::{Bid, Notice, Reply, Vote},
+        call::Caller,
+        message::{Bid, Notice, Reply, Response},
         peers::Peers,
         place::{Place, Rank},
         plan::{Goal, Results, Token},
@@ -35,19 +38,29 @@ use crate::{
     shared::Context,
 };
 
+/// What a coordinator says in [`Request::Prepare`](crate::rpc::message::Request::Prepare).
+pub struct Order {
+    pub txn: TxnId,
+    pub voters: Arc<[IncarnationId]>,
+    pub stamp: Timestamp,
+    pub goal: Goal,
+    pub reached: usize,
+    pub has_slow_voter: bool,
+}
+
 /// Locks our shards for coordinators, and prepares and votes for them.
 pub struct Participant {
     host: Host,
     clock: Arc<Clock>,
     log: Arc<Log>,
     decisions: Arc<Decisions>,
-    health: Arc<Health>,
     peers: Arc<Peers>,
     pins: Arc<Pins>,
     runner: Arc<Runner>,
     locker: Arc<Locker>,
     backpressure: Arc<Backpressure>,
     writer: Arc<Writer>,
+    voter: Arc<Voter>,
     pub holds: Holds,
 }
 
@@ -68,13 +81,13 @@ impl Participant {
             clock: cx.shared.clock.clone(),
             log: cx.log.clone(),
             decisions: cx.decisions.clone(),
-            health: health.clone(),
             peers: peers.clone(),
             pins: pins.clone(),
             runner: runner.clone(),
             locker: locker.clone(),
             backpressure: backpressure.clone(),
             writer: writer.clone(),
+            voter: Voter::new(cx, health),
             holds: Holds::default(),
         })
     }
@@ -166,7 +179,7 @@ impl Participant {
 
     fn would_spread_trouble(&self, shard: &Shard) -> bool {
         // Our vote would come too late, and the abort would rewind healthy shards.
-        let is_late = self.time_to_vote(Duration::ZERO).is_zero();
+        let is_late = self.voter.is_late();
         let held_up_by = shard.state.lock().history.held_up_by();
         // Each payment that joined the chain would stall another shard.
         is_late || held_up_by.is_some_and(|outcome| self.decisions.is_stalled(&outcome))
@@ -197,24 +210,31 @@ impl Participant {
         Ok(rerun)
     }
 
-    /// Appends the prepare, releases the lock, and votes once the prepare is durable.
-    ///
+    /// Appends the prepare and releases the lock, nearly always before it returns. The caller gets the vote.
+    pub fn prepare(self: &Arc<Self>, hold: Token, order: Order, caller: Caller) {
+        let longer_deadline = order.has_slow_voter.then(|| self.decisions.allow_for_own_slow_vote());
+        let Some(held) = self.holds.take(hold) else { return caller.refuse(Cause::LockBusy.into()) };
+        // A sequencer finds the seals only by writing, and a transaction that is aborted here is never proposed.
+        if self.decisions.is_sealed(order.txn.term) {
+            return caller.respond(Response { result: Ok(Reply::Sealed(order.txn.term)), heat: None });
+        }
+        let this = self.clone();
+        self.host.begin_for(Work::Payments, async move {
+            match this.append(held, order, longer_deadline).await {
+                Ok(prepared) => this.voter.vote_when_durable(prepared, caller),
+                Err(refusal) => caller.refuse(refusal),
+            }
+        });
+    }
+
     /// A participant that keeps nothing still appends an empty prepare. Without it, a transaction
     /// could carry an undecided write from this shard to another without the dependency.
-    pub async fn prepare(
+    async fn append(
         self: &Arc<Self>,
-        hold: Token,
-        (txn, voters): (TxnId, Arc<[IncarnationId]>),
-        stamp: Timestamp,
-        goal: Goal,
-        reached: usize,
+        mut held: Hold,
+        Order { txn, voters, stamp, goal, reached, .. }: Order,
         longer_deadline: Option<Duration>,
-    ) -> Result<Reply, Refusal> {
-        let mut held = self.holds.take(hold).ok_or(Cause::LockBusy)?;
-        // A sequencer finds the seals only by writing, and a transaction that is aborted here is never proposed.
-        if self.decisions.is_sealed(txn.term) {
-            return Ok(Reply::Sealed(txn.term));
-        }
+    ) -> Result<Prepared, Refusal> {
         let (newest, mut rerun) = (held.shard.state.lock().history.tip(), None);
         if newest.version < held.executed.tip.version {
             rerun = Some(Box::pin(self.run_again(&mut held, newest)).await?);
@@ -237,62 +257,26 @@ impl Participant {
             shard.release_rows(&bid.part, &ran.footprint, tip.version);
         }
         drop(lock);
-        let pin = (goal == Goal::Pin).then_some(hold);
+        let pin = (goal == Goal::Pin).then_some(bid.hold);
         if let Some(pin) = pin {
             let basis =
                 Basis::Ticket(Ticket { gate: ticket.gate.clone(), depends_on: Some(outcome.clone()) });
             self.pins.insert(pin, self.pins.make(&shard, tip, basis, bid.part.claim));
         }
         let unwitnessed = (!shard.witnessed.initialized()).then(|| shard.clone());
-        self.host.duty(self.clone().await_decision(shard, outcome, pin));
-
-        // A log that is already too late to take a lock may be cut off, and waiting would stall the other shards twice.
-        let longer_deadline = longer_deadline.filter(|_| !self.time_to_vote(Duration::ZERO).is_zero());
-        let grace =
-            longer_deadline.unwrap_or_default().saturating_sub(self.decisions.vote_deadline()) * 2 / 3;
-        self.await_durable(&ticket.gate, grace).await?;
-        // Or the bucket could lose the only batch that leads recovery to the decision.
-        if let Some(named) = self.log.names_twice(txn.term) {
-            self.await_durable(&named, grace).await?;
-        }
-        let stored = self.log.stored_so_far();
-        if let Some(shard) = unwitnessed {
-            Box::pin(self.health.within_deadline(shard.witnessed.wait())).await?;
-        }
-        let dependency =
-            self.health.within_deadline(protocol::dependency(txn, ticket.depends_on.as_ref())).await?;
-        Ok(Reply::Vote(Vote { depends_on: dependency.map_err(|_| Cause::Rewound)?, stored, rerun }))
+        let (this, decided) = (self.clone(), outcome.clone());
+        self.decisions.when_decided(&outcome, move |decision| this.act_on(decision, &decided, &shard, pin));
+        Ok(Prepared { txn, ticket, grace: self.voter.grace(longer_deadline), unwitnessed, rerun })
     }
 
-    /// How much longer our log may lag before we neither take locks nor vote. It runs from when the lag began, or
-    /// a prepare that we took at the last moment would stall its other shards for a whole deadline more.
-    fn time_to_vote(&self, grace: Duration) -> Duration {
-        (self.decisions.tolerable_log_lag() + grace).saturating_sub(self.log.lag())
-    }
-
-    /// Our log may lag for `grace` more than usual, since the coordinator expects us to be slow.
-    async fn await_durable(&self, gate: &Gate, grace: Duration) -> Result<(), Cause> {
-        loop {
-            match self.host.timeout(self.time_to_vote(grace), gate.wait()).await {
-                Some(Durability::Durable) => return Ok(()),
-                // A rewind drops an entry that was still waiting for an upload.
-                Some(Durability::NeverSent) if self.health.check().is_ok() => return Err(Cause::Rewound),
-                Some(_) => return Err(Cause::Fenced),
-                None if self.time_to_vote(grace).is_zero() => return Err(Cause::BucketSlow),
-                None => {}
-            }
-        }
-    }
-
-    async fn await_decision(self: Arc<Self>, shard: Arc<Shard>, outcome: Outcome, pin: Option<Token>) {
-        let decision = outcome.wait().await;
-        self.log.note(&outcome, decision);
+    fn act_on(&self, decision: Decision, outcome: &Outcome, shard: &Shard, pin: Option<Token>) {
+        self.log.note(outcome, decision);
         if decision == Decision::Commit {
             return shard.advance();
         }
         pin.inspect(|&pin| self.pins.remove(pin));
         // The news must outrun the transactions that are still building on these, on other shards.
-        let doomed = shard.rewind(&outcome);
+        let doomed = shard.rewind(outcome);
         for txn in doomed.iter().map(Outcome::txn) {
             self.decisions.learn(txn, Decision::Abort);
             self.peers.tell_persistently(txn.coordinator, Notice::Decided(txn, Decision::Abort, Position(0)));

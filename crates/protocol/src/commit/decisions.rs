@@ -8,7 +8,7 @@ use std::{
 };
 
 use bucket::{Bucket, LONGEST_WAIT};
-use host::{Host, Instant, Map};
+use host::{Host, Instant, Map, give_way};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
@@ -29,6 +29,8 @@ pub(super) const LONGEST_VOTE_DEADLINE: Duration = Duration::from_secs(6);
 /// A node keeps its lease while its requests take up to 400 ms, and a vote can need three of them in a row: an upload,
 /// the log's last write and its own.
 const DEADLINE_OF_SLOW_VOTERS: Duration = Duration::from_millis(1500);
+/// They take about half a millisecond, most of it to free old versions.
+const CALLBACKS_AT_ONCE: usize = 64;
 
 /// The vote deadline while peers are prompt: time for the gap before a batch, and for a few retried PUTs.
 pub(super) fn vote_deadline(bucket: &Bucket) -> Duration {
@@ -95,13 +97,13 @@ impl Outcome {
 
 /// The right to propose a transaction, which only its coordinator has. Dropping the ballot unused aborts
 /// the transaction.
-pub struct Ballot<'a> {
+pub struct Ballot {
     outcome: Outcome,
     /// Where to record the abort. This is `None` once the transaction has been proposed.
-    decisions: Option<&'a Decisions>,
+    decisions: Option<Arc<Decisions>>,
 }
 
-impl Ballot<'_> {
+impl Ballot {
     pub fn outcome(&self) -> Outcome {
         self.outcome.clone()
     }
@@ -114,9 +116,9 @@ impl Ballot<'_> {
     }
 }
 
-impl Drop for Ballot<'_> {
+impl Drop for Ballot {
     fn drop(&mut self) {
-        self.decisions.inspect(|decisions| decisions.learn(self.outcome.txn(), Decision::Abort));
+        self.decisions.as_ref().inspect(|decisions| decisions.learn(self.outcome.txn(), Decision::Abort));
     }
 }
 
@@ -125,7 +127,10 @@ struct InDoubt {
     /// Whether we found the transaction in a dead node's log, so that it has been in doubt for longer than
     /// we have known of it.
     is_inherited: bool,
+    callbacks: Vec<Callback>,
 }
+
+type Callback = Box<dyn FnOnce(Decision) + Send>;
 
 #[derive(Default)]
 struct Known {
@@ -137,6 +142,8 @@ struct Known {
 #[derive(Default)]
 struct State {
     in_doubt: Map<TxnId, InDoubt>,
+    /// The callbacks whose decisions have come, in that order.
+    due: Vec<(Callback, Decision)>,
     /// Two generations of decisions, the newer first. Forgetting drops the older one whole.
     known: [Known; 2],
     aged_at: Instant,
@@ -167,8 +174,21 @@ pub struct Decisions {
     bucket: Bucket,
     state: Mutex<State>,
     doubt: Notify,
+    came_due: Notify,
     /// How long the slowest peer that still answers is given to do so.
     peer_patience: Mutex<Duration>,
+}
+
+/// Drops the callbacks that will never run, since they may keep their [`Decisions`] alive.
+struct RunningCallbacks(Arc<Decisions>);
+
+impl Drop for RunningCallbacks {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        let waiting = Vec::from_iter(state.in_doubt.values_mut().map(|it| mem::take(&mut it.callbacks)));
+        let due = mem::take(&mut state.due);
+        drop((state, waiting, due));
+    }
 }
 
 impl Decisions {
@@ -179,6 +199,7 @@ impl Decisions {
             bucket,
             state: Mutex::default(),
             doubt: Notify::new(),
+            came_due: Notify::new(),
             peer_patience: Mutex::default(),
         })
     }
@@ -236,13 +257,13 @@ impl Decisions {
     }
 
     /// Starts a cross-shard transaction, and gives it its id. `coordinator` must be this node.
-    pub fn begin(&self, term: Term, coordinator: IncarnationId) -> Ballot<'_> {
+    pub fn begin(self: &Arc<Self>, term: Term, coordinator: IncarnationId) -> Ballot {
         let serial = {
             let mut state = self.state.lock();
             state.next_serial += 1;
             state.next_serial
         };
-        Ballot { outcome: self.watch(TxnId { term, coordinator, serial }), decisions: Some(self) }
+        Ballot { outcome: self.watch(TxnId { term, coordinator, serial }), decisions: Some(self.clone()) }
     }
 
     /// Returns a handle on the transaction's decision. If nobody tells us the decision in time, the
@@ -257,7 +278,8 @@ impl Decisions {
             (SetOnce::new_with(known), self.host.now(), Default::default());
         let outcome = Outcome(Arc::new(Watched { txn, decision, since, voters, noted_at }));
         if known.is_none() {
-            state.in_doubt.insert(txn, InDoubt { outcome: outcome.clone(), is_inherited: false });
+            let in_doubt = InDoubt { outcome: outcome.clone(), is_inherited: false, callbacks: Vec::new() };
+            state.in_doubt.insert(txn, in_doubt);
             if state.in_doubt.len() == 1 {
                 self.doubt.notify_one();
             }
@@ -278,13 +300,46 @@ impl Decisions {
         let mut state = self.state.lock();
         let before = state.known[0].decisions.insert(txn, decision);
         assert!(before.is_none_or(|before| before == decision), "{txn:?} has two decisions");
-        let watched = state.in_doubt.remove(&txn);
-        drop(state);
-        if let Some(watched) = watched {
-            assert!(
-                watched.outcome.0.decision.set(decision).is_ok(),
-                "{txn:?} was in doubt after its decision"
-            );
+        let Some(InDoubt { outcome, callbacks, .. }) = state.in_doubt.remove(&txn) else { return };
+        // Whoever finds it no longer in doubt, and each callback, can then read it from the outcome.
+        assert!(outcome.0.decision.set(decision).is_ok(), "{txn:?} was in doubt after its decision");
+        self.make_due(&mut state, callbacks, decision);
+    }
+
+    /// Has [`Self::run_callbacks`] call back with the decision. It never does once our host has stopped.
+    pub fn when_decided(&self, outcome: &Outcome, callback: impl FnOnce(Decision) + Send + 'static) {
+        let (callback, mut state): (Callback, _) = (Box::new(callback), self.state.lock());
+        match (outcome.get(), state.in_doubt.get_mut(&outcome.txn())) {
+            _ if self.host.is_stopped() => {}
+            (Some(decision), _) => self.make_due(&mut state, [callback], decision),
+            (None, in_doubt) => in_doubt.expect("it is decided or in doubt").callbacks.push(callback),
+        }
+    }
+
+    fn make_due(&self, state: &mut State, callbacks: impl IntoIterator<Item = Callback>, decision: Decision) {
+        let was_idle = state.due.is_empty();
+        state.due.extend(callbacks.into_iter().map(|callback| (callback, decision)));
+        if was_idle && !state.due.is_empty() {
+            self.came_due.notify_one();
+        }
+    }
+
+    /// One stored list decides hundreds of transactions, so one task acts on them all. A callback may itself
+    /// learn decisions, as an abort does of those that it dooms.
+    pub fn run_callbacks(self: Arc<Self>) -> impl Future<Output = ()> {
+        let running = RunningCallbacks(self);
+        async move {
+            let RunningCallbacks(this) = &running;
+            loop {
+                this.came_due.notified().await;
+                let due = mem::take(&mut this.state.lock().due);
+                for ((callback, decision), count) in due.into_iter().zip(1_usize..) {
+                    callback(decision);
+                    if count.is_multiple_of(CALLBACKS_AT_ONCE) {
+                        give_way().await;
+                    }
+                }
+            }
         }
     }
 
@@ -361,7 +416,7 @@ impl Decisions {
             (state.known[1], state.aged_at) = (mem::take(&mut state.known[0]), now);
         }
         let mut queries = BTreeMap::new();
-        for (&txn @ TxnId { term, .. }, InDoubt { outcome, is_inherited }) in &state.in_doubt {
+        for (&txn @ TxnId { term, .. }, InDoubt { outcome, is_inherited, .. }) in &state.in_doubt {
             let waited = now - outcome.since();
             let is_late = waited > late_after;
             let is_orphaned = is_lost(txn.coordinator) || (is_late && is_unresponsive(txn.coordinator));

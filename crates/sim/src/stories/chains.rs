@@ -55,6 +55,26 @@ pub async fn a_proposal_is_lost_with_its_connection(cluster: &Cluster) -> Step {
     within(millis(300), cluster.world.now() - lost_at?)
 }
 
+/// The voter's wait for its log ends, or its call is lost. Neither may pass for a vote, since the prepare is never stored.
+pub async fn a_voter_dies_before_its_prepare_is_stored(cluster: &Cluster) -> Step {
+    let Payment { near, far, coordinator, participant } = Payment::cast(cluster)?;
+    let actions = [far, near].map(list).map(Action::Append);
+    cluster.run(coordinator, &actions).await;
+    cluster.sleep(secs(1)).await;
+    let prepare = cluster.traps.stall(Point::before(Verb::Create, "/log/").by(participant));
+    let lose = async {
+        cluster.reach(&prepare).await?;
+        cluster.sleep(millis(30)).await;
+        if cluster.dice.pick(&[false, true]) {
+            cluster.wires.reset(coordinator, participant);
+        }
+        cluster.sleep(millis(700)).await;
+        cluster.kill(participant);
+        cluster.expect(async || cluster.serves(coordinator, far).await).await
+    };
+    join!(cluster.run(coordinator, &actions), lose).1
+}
+
 /// A payment is aborted because a vote is lost with its connection, and the voter must not wait for it to expire.
 pub async fn an_abort_is_lost_with_its_connection(cluster: &Cluster) -> Step {
     let Payment { near, far, coordinator, participant } = Payment::cast(cluster)?;

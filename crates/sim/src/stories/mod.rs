@@ -333,6 +333,7 @@ pub static STORIES: &[Story] = &stories![
     errands::a_recovery_owner_is_stuck_on_a_distant_bucket in errands::distant_eight,
     errands::an_owner_of_many_dies_on_a_slow_bucket in errands::many_on_a_slow_bucket,
     chains::a_proposal_is_lost_with_its_connection in trio_of_owners,
+    chains::a_voter_dies_before_its_prepare_is_stored in trio_of_owners,
     chains::an_abort_is_lost_with_its_connection in distant_trio,
     chains::a_long_chain_is_decided_at_once in distant_trio,
     chains::a_chain_outlasts_every_deadline in watched_trio,
