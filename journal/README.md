@@ -120,6 +120,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A concurrent index is sorted and checked on snapshots](sorting-an-index-on-a-snapshot.md) | current |
 | sql | [Splitting the `sql` crate](splitting-the-sql-crate.md) | current |
 | sql | [A statement carries the types that it was given, and the owner checks them](statements-keep-their-types.md) | current |
+| sql | [A statement reads other databases by bringing their rows as arguments](statements-over-several-databases.md) | current |
 | sql | [Statistics that gather themselves, and 75 reports](statistics-that-gather-themselves.md) | current |
 | sql | [How a value is held in SQLite](storage-cells.md) | current |
 | sql | [Stored code asks its session](stored-code-asks-its-session.md) | current |

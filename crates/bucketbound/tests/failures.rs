@@ -439,7 +439,7 @@ async fn bad_sql_and_bad_messages_harm_nobody_else() -> Result<()> {
         ("UPDATE d0.accounts SET cents = cents / 0", "22012"),
         ("UPDATE d0.accounts SET cents = 9223372036854775807 + version + 1", "22003"),
         ("DELETE FROM d0.entries; DELETE FROM d1.entries; INSERT INTO d1.accounts (id) VALUES (9)", "23502"),
-        ("SELECT * FROM d0.accounts, d1.accounts AS other", "0A000"),
+        ("WITH gone AS (DELETE FROM d0.entries) DELETE FROM d1.entries", "0A000"),
         ("ATTACH '/etc/passwd' AS files", "0A000 42601"),
         ("PRAGMA writable_schema = ON", "0A000 42601"),
         (&nested, "54001 42601"),

@@ -332,6 +332,9 @@ pub trait Transaction: Send + 'static {
         cancel: &Cancel,
     ) -> impl Future<Output = Result<Vec<String>, SqlError>> + Send;
 
+    /// Its next statements will read these databases, which all exist. One snapshot of them all saves it a wait for each.
+    fn expect_to_read(&mut self, _: &[Arc<str>]) {}
+
     /// From now on, a replay may revise the answers that are on this list.
     fn allow_revisions(&mut self, _: &crate::Unheard) {}
 

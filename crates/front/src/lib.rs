@@ -15,6 +15,7 @@ mod limits;
 mod link;
 mod listener;
 mod lobby;
+mod paths;
 mod quota;
 mod registry;
 mod roles;
@@ -109,6 +110,7 @@ pub struct Front {
     audit: Audit,
     slow_log: slow_log::SlowLog,
     procedures: parking_lot::Mutex<session::procedure::Procedures>,
+    paths: paths::Paths,
     /// The platform's prepared statements, and the most that they may weigh.
     prepared: (Tally, usize),
     /// For statements that read no database.
@@ -132,6 +134,7 @@ impl Front {
             audit: Audit::new(host.clone(), config.audit_keeper),
             slow_log: Default::default(),
             procedures: Default::default(),
+            paths: Default::default(),
             prepared: (Tally::default(), config.prepared_bytes.unwrap_or(DEFAULT_PREPARED_BYTES)),
             tls: config.tls,
             registry: Registry::new(config.max_connections.unwrap_or(DEFAULT_MAX_CONNECTIONS)),

@@ -292,6 +292,13 @@ impl Settings {
         given.filter(|name| !matches!(*name, "" | "$user" | "pg_temp")).chain(default)
     }
 
+    /// Those and `$user`, as they are written.
+    pub fn entries(&self) -> impl Iterator<Item = &str> {
+        let given = self.search_path.iter().flat_map(|path| path.names.iter().map(String::as_str));
+        let default = self.search_path.is_none().then_some(["$user", sql::PUBLIC]);
+        given.filter(|name| !name.is_empty()).chain(default.into_iter().flatten())
+    }
+
     /// Whether `$user` comes before every entry that names a database.
     pub fn begins_with_user(&self) -> bool {
         let is_place = |name: &&String| !matches!(name.as_str(), "" | "pg_catalog" | "pg_temp");

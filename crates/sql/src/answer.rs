@@ -84,8 +84,8 @@ impl Column {
     }
 }
 
-/// The types of a statement's parameters and result columns.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The types of a statement's parameters and result columns. [`format13`] has its form between nodes.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Description {
     /// The oids of the client's parameters.
     pub parameters: Vec<u32>,
@@ -93,14 +93,15 @@ pub struct Description {
     pub columns: Option<Arc<[Column]>>,
     /// It is a COPY that could write each page just once: its table has no index, or hardly any rows.
     pub loads_in_order: bool,
+    /// For a [look-up](crate::Statement::look_up), what each of its names stands for.
+    pub headers: Vec<Option<crate::across::Header>>,
     /// As [`Answer::may_be_outdated`].
-    #[serde(skip)]
     pub may_be_outdated: bool,
 }
 
 impl Description {
     pub fn new(parameters: Vec<u32>, columns: Option<Arc<[Column]>>) -> Self {
-        Self { parameters, columns, loads_in_order: false, may_be_outdated: false }
+        Self { parameters, columns, loads_in_order: false, headers: Vec::new(), may_be_outdated: false }
     }
 }
 

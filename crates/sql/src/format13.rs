@@ -14,7 +14,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use values::{Level, Notice, Phase, Question, SqlError, SqlState, Wants};
 
 use crate::{
-    Answer, Column, Command, CurrentValues, Effects, Statement, View,
+    Answer, Column, Command, CurrentValues, Description, Effects, Statement, View,
+    across::Header,
     asking::{Attention, Client, Sender},
     database::{COMMIT, PROBE},
     locks::{IfLocked, Mode, Searched, Target, Wanted},
@@ -298,6 +299,38 @@ impl<'de> Deserialize<'de> for Answer {
             fetched: it.fetched.into_owned(),
             read: it.read.into_owned(),
             rows,
+        })
+    }
+}
+
+/// In the place of a [`Description`]'s last field, which was a `bool`.
+#[derive(Serialize, Deserialize)]
+enum Described<'a> {
+    Plain,
+    LoadsInOrder,
+    /// From format 14.
+    Headers(Cow<'a, [Option<Header>]>),
+}
+
+impl Serialize for Description {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let last = match (&self.headers[..], self.loads_in_order) {
+            ([], false) => Described::Plain,
+            ([], true) => Described::LoadsInOrder,
+            (headers, _) => Described::Headers(headers.into()),
+        };
+        (&self.parameters, &self.columns, last).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Description {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (parameters, columns, last) = Deserialize::deserialize(deserializer)?;
+        let plain = Self::new(parameters, columns);
+        Ok(match last {
+            Described::Plain => plain,
+            Described::LoadsInOrder => Self { loads_in_order: true, ..plain },
+            Described::Headers(headers) => Self { headers: headers.into(), ..plain },
         })
     }
 }

@@ -13,12 +13,14 @@
 //!
 //! Beside that path, `database` creates and drops databases, `sequence` draws values that a replay can
 //! draw again, `advisory` keeps advisory locks, `rights` says who may do what,
+//! `across` splits a statement that reads several databases,
 //! `system` makes up `pg_catalog`, and [`mod@file`] checks and exports a database on disk.
 //!
 //! All of it pays the thread's [`account`], which the engine opens for each run under its `limits`.
 //!
 //! This crate knows nothing of the bucket, of leases or of sockets.
 
+pub mod across;
 pub mod advisory;
 mod answer;
 pub mod asking;

@@ -11,10 +11,11 @@ use std::sync::Arc;
 
 pub use catalog::namespace::{PUBLIC, no_schema};
 use serde::{Deserialize, Serialize};
-use values::{Result, SqlError};
+use values::{Result, SqlError, Wants};
 
 use crate::{
     Statement,
+    asking::question,
     catalog::{Catalog, Name},
     namespace::SYSTEM_SCHEMAS,
     scan,
@@ -43,7 +44,7 @@ pub struct Naming {
 pub enum Leads {
     #[default]
     Here,
-    /// Here, and then to other databases. One statement touches one, so we cannot look there.
+    /// Here, and then to other databases. Only the session can look there, and only for a table of a query or a write.
     Onward,
     Elsewhere,
     /// The statement seemed to need no database, and runs on an empty image. No name means anything in that.
@@ -105,7 +106,7 @@ impl Naming {
             Leads::Here => Ok(()),
             Leads::Onward => Err(SqlError::unsupported(
                 "looking for a name beyond the first entry of search_path",
-                "The first entry does not have it. Qualify the name, or leave one entry in search_path.",
+                "The first entry does not have it, and only the tables of a query or a write are looked for in the others. Qualify the name.",
             )),
             Leads::Nowhere => Err(SqlError::unsupported(
                 "a database's own name beside an advisory lock, or in a query of sessions,",
@@ -188,6 +189,9 @@ pub fn explain(mut error: SqlError, statement: &Statement, database: &str, is_mi
     let better = match (kind, name.split_once('.')) {
         ("type" | "function", None) if values::is_builtin(name) || names_no_stranger() => Ok(()),
         _ if misses_schema && (!is_data || (kind != "relation" && name.contains('.'))) => no_schema(database),
+        ("relation", None) if statement.sender.may_be_asked.contains(Wants::LOOK_UP) => {
+            Err(question(Wants::LOOK_UP))
+        }
         ("relation" | "type" | "function" | "constraint", None) => naming.check_absent(),
         // The database's name is in a value, which was read as the client meant it, unless the scanner left it in the text.
         _ if name.split('.').next() == Some(database) && !is_in_text() => Ok(()),

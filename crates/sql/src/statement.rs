@@ -131,6 +131,10 @@ pub enum Piece {
         number: u32,
         least_rows: u32,
     },
+    /// All of a query's rows, for a statement of [another database](crate::across). From format 14.
+    Part {
+        most_bytes: u32,
+    },
 }
 
 /// What a statement may do, as far as its words tell.
@@ -594,7 +598,7 @@ impl Argument<'_> {
         match (self.source, self.bytes) {
             (Source::Literal, _) => Phase::Parse,
             (Source::Parameter(_), Some(_)) => Phase::Bind,
-            (Source::Parameter(_), None) => Phase::Execute,
+            (Source::Parameter(_), None) | (Source::Brought, _) => Phase::Execute,
         }
     }
 
@@ -604,7 +608,7 @@ impl Argument<'_> {
         account::reserve(bytes.len())?;
         account::spend(1 + bytes.len() / BYTES_PER_STEP)?;
         match self.source {
-            Source::Parameter(Format::Binary) => ty.read_binary(bytes, env),
+            Source::Parameter(Format::Binary) | Source::Brought => ty.read_binary(bytes, env),
             _ => ty.read_text(bytes, env),
         }
     }
@@ -615,6 +619,8 @@ pub enum Source {
     /// Lifted from the text. A description leaves these out.
     Literal,
     Parameter(Format),
+    /// From [another database](crate::across), in the binary format. A description leaves these out too. From format 14.
+    Brought,
 }
 
 /// A statement's arguments, packed into one buffer. To describe a statement, pass NULLs of the
@@ -655,6 +661,7 @@ impl Arguments {
             Source::Literal => 0,
             Source::Parameter(Format::Text) => 1,
             Source::Parameter(Format::Binary) => 2,
+            Source::Brought => 3,
         };
         head[1..5].copy_from_slice(&argument.oid.to_le_bytes());
         head[5..].copy_from_slice(&argument.bytes.map_or(NULL_LENGTH, |b| b.len() as u32).to_le_bytes());
@@ -698,7 +705,8 @@ impl<'a> Argument<'a> {
         let source = match source {
             0 => Source::Literal,
             1 => Source::Parameter(Format::Text),
-            _ => Source::Parameter(Format::Binary),
+            2 => Source::Parameter(Format::Binary),
+            _ => Source::Brought,
         };
         Some(Argument { source, oid: u32::from_le_bytes([a, b, c, d]), bytes })
     }

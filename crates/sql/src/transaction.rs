@@ -8,7 +8,9 @@ use values::{Env, Phase, Result, SqlError, SqlState, Value, Zone, fail};
 
 use crate::{
     Answer, Column, Command, Description, Effects, Format, Formats, Progress, Reached, Source, Statement,
-    Stop, advisory, define, naming, oids, permit,
+    Stop,
+    across::header,
+    advisory, define, naming, oids, permit,
     plan::{HiddenCatalogs, Plan, Step, Work},
     program::Output,
     rights::{Authority, Permissions, Rights, RightsChange},
@@ -68,18 +70,28 @@ impl<'a> Transaction<'a> {
         crate::temporary::check_not_lost(self.connection, &self.schema.catalog, statement)?;
         statement.naming.check_schemas(&statement.template, &self.schema.catalog)?;
         let own = oids::with_own_types(statement, &self.connection.context().database, &self.schema.catalog)?;
-        let (actor, rights) = match self.schema.has_row_security || !statement.privileges.open_every_schema()
-        {
-            true => (
-                statement.actor(),
-                permit::load(self.connection, &self.schema.catalog, statement.settings.as_deref())?,
-            ),
-            false => Default::default(),
-        };
+        let (actor, rights) = self.rights_to_plan(statement)?;
         let authority = Authority { actor: &actor, rights: rights.as_deref().unwrap_or(Rights::NONE) };
         self.caches
             .plan(&self.schema, own.as_ref().unwrap_or(statement), authority)
             .map_err(|it| it.in_phase(Phase::Parse))
+    }
+
+    /// Those that a plan could depend on.
+    fn rights_to_plan(&self, statement: &Statement) -> Result<(crate::Actor, Option<Arc<Rights>>)> {
+        if !self.schema.has_row_security && statement.privileges.open_every_schema() {
+            return Ok(Default::default());
+        }
+        Ok((
+            statement.actor(),
+            permit::load(self.connection, &self.schema.catalog, statement.settings.as_deref())?,
+        ))
+    }
+
+    fn usable_path(&self, statement: &Statement) -> Result<crate::namespace::Path> {
+        let ((actor, rights), catalog) = (self.rights_to_plan(statement)?, &self.schema.catalog);
+        let authority = Authority { actor: &actor, rights: rights.as_deref().unwrap_or(Rights::NONE) };
+        Ok(authority.usable(catalog, statement.path(catalog)))
     }
 
     fn explain(&self, error: SqlError, statement: &Statement) -> SqlError {
@@ -109,6 +121,9 @@ impl<'a> Transaction<'a> {
     }
 
     pub fn describe(&mut self, statement: &Statement) -> Result<Description> {
+        if statement.is_look_up() {
+            return Ok(header::describe(statement, &self.schema.catalog, &self.usable_path(statement)?));
+        }
         let cached = self.plan(statement).map_err(|error| self.explain(error, statement))?;
         let plan = &cached.plan;
         check_types(plan, statement)?;
@@ -304,6 +319,8 @@ impl<'a> Transaction<'a> {
             return self.change_locks(statement);
         } else if *statement.template == *crate::leftovers::TEMPLATE {
             return crate::Leftovers::answer(self.connection);
+        } else if statement.is_look_up() {
+            return header::check(statement, &self.schema.catalog, &self.usable_path(statement)?);
         } else if statement.only_locks_changes() {
             self.connection.context().locks.lock_changes();
             // It tells nothing of the data, like any count but zero.
@@ -597,8 +614,9 @@ pub fn complete(answer: &mut Answer, plan: &Plan, statement: &Statement) -> Resu
 
 /// The types of the client's parameters, as opposed to the lifted literals.
 fn parameter_types(plan: &Plan, statement: &Statement) -> impl Iterator<Item = u32> {
-    let mut literals = statement.arguments.iter().map(|argument| argument.source == Source::Literal);
-    plan.parameters.iter().filter(move |_| literals.next() != Some(true)).map(|ty| ty.oid())
+    let mut are_own =
+        statement.arguments.iter().map(|argument| matches!(argument.source, Source::Parameter(_)));
+    plan.parameters.iter().filter(move |_| are_own.next() != Some(false)).map(|ty| ty.oid())
 }
 
 /// PostgreSQL keeps a table as it is with a lock. We hold none while a client thinks, so every run,

@@ -37,12 +37,14 @@ bitflags::bitflags! {
         const TEMPORARY = 16;
         /// That the audit log hear of a definition in its stored code.
         const AUDIT = 32;
+        /// That the session look its tables up, since they are not where or what it took them to be.
+        const LOOK_UP = 128;
     }
 }
 
 impl Wants {
     /// All that a statement may be given leave to ask for. An audit needs none.
-    pub const OF_OWN_DATABASE: Self = Self::all().difference(Self::AUDIT);
+    pub const OF_OWN_DATABASE: Self = Self::all().difference(Self::AUDIT).difference(Self::LOOK_UP);
     /// The same, if its session connected to another database. That session serves other merchants too.
     pub const OF_STRANGERS: Self = Self::CLIENT.union(Self::LENDERS);
 }
@@ -63,6 +65,12 @@ impl From<Question> for SqlError {
                 "a definition in a function whose call is sent with COMMIT",
                 "Wait for the call's answer, and then commit.",
             ),
+            Wants::LOOK_UP => Self::new(
+                SqlState::RETRY,
+                "the transaction was not committed: one of its tables has been created, dropped or altered",
+            )
+            .with_halt(Halt::Conflict)
+            .with_hint("Run it again."),
             _ => Self::new(
                 SqlState::RETRY,
                 "the transaction was not committed: a function or a view needed more of its session",

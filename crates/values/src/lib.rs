@@ -36,8 +36,8 @@ pub use codec::utf8;
 pub use env::Env;
 pub use error::{Details, Level, Notice, Phase, Result, SqlError, SqlState, abridged};
 pub use functions::{
-    EXTENSIONS, Extension, function, integer::Arithmetic, is_set_function, is_strict, operator, overloads,
-    partition_hash, quote_identifier, set_function,
+    EXTENSIONS, Extension, function, integer::Arithmetic, is_set_function, is_steady, is_strict, operator,
+    overloads, partition_hash, quote_identifier, set_function,
 };
 pub use halt::{Halt, Question, Wants};
 pub use numeric::{Decimal, Numeric};

@@ -227,6 +227,12 @@ impl<Body: Copy> Table<Body> {
         self.names.get(name).is_some_and(|all| all.iter().all(is_strict))
     }
 
+    pub fn is_steady(&self, name: &str) -> bool {
+        self.names
+            .get(name)
+            .is_some_and(|all| all.iter().all(|&at| !self.overloads[at].volatility.is_volatile()))
+    }
+
     pub fn contains(&self, name: &str) -> bool {
         self.names.contains_key(name)
     }

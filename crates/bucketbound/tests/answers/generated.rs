@@ -41,11 +41,35 @@ fn kind_of_difference(seed: u64, request: &Request, ours: &Reply, real: &Reply) 
     }
 }
 
-async fn round(mut pair: Pair, seed: u64) -> Result<Vec<(String, String)>> {
+/// Puts each table into a database of its own, with no foreign keys, and all three on the search path.
+fn spread(setup: Vec<Request>, seed: u64) -> Vec<Request> {
+    let [a, b, c] = ["a", "b", "c"].map(|table| format!("s{seed}_{table}"));
+    let mut script = Vec::from_iter(
+        [&a, &b, &c].map(|it| format!("DROP SCHEMA IF EXISTS {it} CASCADE; CREATE SCHEMA {it}")),
+    );
+    for Request { sql, .. } in setup {
+        let words = Vec::from_iter(sql.split(' ').take(4));
+        match words[..] {
+            ["CREATE", "TABLE", table, _] => {
+                script.extend([format!("SET search_path = s{seed}_{table}"), sql])
+            }
+            ["CREATE", "VIEW", ..] => script.extend([format!("SET search_path = {b}"), sql]),
+            ["ALTER", ..] => {}
+            _ => script.extend([sql]),
+        }
+        if script.last().is_some_and(|it| it.starts_with("INSERT") || it.starts_with("CREATE VIEW")) {
+            script.push(format!("SET search_path = {a}, {b}, {c}"));
+        }
+    }
+    script.iter().map(|sql| Request::parse(sql)).collect()
+}
+
+async fn round(mut pair: Pair, seed: u64, is_spread: bool) -> Result<Vec<(String, String)>> {
     let mut generator = Generator::new(seed);
     let mut outcomes = Vec::new();
-    let mut requests = generator.setup();
+    let mut requests = if is_spread { spread(generator.setup(), seed) } else { generator.setup() };
     while outcomes.len() < STATEMENTS_PER_ROUND {
+        requests.iter_mut().for_each(|request| request.without_sources = is_spread);
         for request in &requests {
             if setting("SCRIPT", 0) == 1 {
                 println!("{};", request.sql);
@@ -84,18 +108,23 @@ fn is_write(request: &Request) -> bool {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn generated_statements_get_postgres_answers() -> Result<()> {
-    compare(Servers::start().await?, 64).await
+    compare(Servers::start().await?, 64, false).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn generated_statements_over_three_databases_get_postgres_answers() -> Result<()> {
+    compare(Servers::start().await?, 32, true).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn generated_statements_on_heaps_get_postgres_answers() -> Result<()> {
-    compare(Servers::with_only_heaps().await?, 32).await
+    compare(Servers::with_only_heaps().await?, 32, false).await
 }
 
-async fn compare(servers: Servers, rounds: u64) -> Result<()> {
+async fn compare(servers: Servers, rounds: u64, is_spread: bool) -> Result<()> {
     let first = setting("SEED", 0);
     let rounds = stream::iter(first..first + setting("ROUNDS", rounds))
-        .map(|seed| servers.undisturbed(seed, async move |pair| round(pair, seed).await));
+        .map(|seed| servers.undisturbed(seed, async move |pair| round(pair, seed, is_spread).await));
     let mut tally = Tally::new();
     for (kind, example) in rounds.buffer_unordered(32).try_concat().await? {
         tally.entry(kind).or_default().push(example);

@@ -2,6 +2,7 @@
 //! parameter types, column names and types, rows, command tags, SQLSTATEs and the transaction's status.
 //! The rule is PostgreSQL's answer, or 0A000 with a hint.
 
+mod across;
 #[path = "../common/mod.rs"]
 mod common;
 mod cursors;

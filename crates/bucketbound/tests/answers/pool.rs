@@ -179,7 +179,8 @@ async fn round(servers: &Servers, seed: u64) -> Result<usize> {
         on_both(&mut pool, &choice).await?;
         let form = forms.choose(random).unwrap();
         let (sql, is_local) = fill(form.trim_start_matches('!'), main, &merchants, random);
-        let request = Request { without_modifiers: true, ..Request::parse(&sql) };
+        let without_sources = !(is_local && path == main);
+        let request = Request { without_modifiers: true, without_sources, ..Request::parse(&sql) };
         match pool.compare(&request).await? {
             Verdict::Same(reply) => answered += usize::from(reply.state.is_empty()),
             Verdict::Refused(reply) => ensure!(

@@ -28,6 +28,8 @@ pub struct Request {
     /// Whether to leave out the columns' modifiers. In a simple query PostgreSQL reports them after it
     /// has folded constants, so `CASE WHEN true THEN x END` has the modifier of `x`.
     pub without_modifiers: bool,
+    /// Whether to leave out the tables that the columns come from. One that is brought from another database names none.
+    pub without_sources: bool,
 }
 
 impl Request {
@@ -40,6 +42,7 @@ impl Request {
             parameters: parameters.split_terminator('|').map(str::to_owned).collect(),
             data: data.split_terminator('|').map(|line| format!("{line}\n")).collect(),
             without_modifiers: false,
+            without_sources: false,
         }
     }
 }
@@ -174,6 +177,7 @@ impl Wire {
                     let columns = body.fields().map(|field| {
                         let modifier = if request.without_modifiers { 0 } else { field.type_modifier() };
                         let source = (field.table_oid().min(FIRST_UNFIXED_OID), field.column_id());
+                        let source = if request.without_sources { (0, 0) } else { source };
                         Ok(format!("{}:{}:{modifier}:{source:?}", field.name(), portable(field.type_oid())))
                     });
                     heading.push(format!("columns {}", columns.collect::<Vec<_>>()?.join(" ")));

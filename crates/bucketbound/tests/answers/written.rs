@@ -2,6 +2,7 @@
 //!
 //! A line is one request, and indented lines continue it. `## title` starts again in an empty database.
 //! The search path leads to that, unless the title ends with `(connected to it)`.
+//! If it ends with `(brought)`, the columns need not say which tables they come from.
 //! A request may be refused only if it starts with `?`.
 
 use std::{fs, path::Path};
@@ -25,7 +26,10 @@ pub async fn play(servers: &Servers, number: u64, case: &str) -> Result<(usize, 
     let lines: Vec<_> = script.lines().filter(|line| !line.is_empty() && !line.starts_with("-- ")).collect();
     let mut problems = Vec::new();
     for line in &lines {
-        let request = Request::parse(line.trim_start_matches("? "));
+        let request = Request {
+            without_sources: title.ends_with("(brought)"),
+            ..Request::parse(line.trim_start_matches("? "))
+        };
         match pair.compare(&request).await? {
             Verdict::Refused(ours) if !line.starts_with('?') => {
                 problems.push(format!("{title}: {line}\n    refused: {}", ours.message))

@@ -69,7 +69,9 @@ impl<B: Backend> Session<'_, B> {
         if wants.contains(Wants::LENDERS) {
             self.access.doubt_lenders(database);
         }
-        if !(Wants::OF_STRANGERS | Wants::AUDIT).contains(wants) {
+        if wants == Wants::LOOK_UP {
+            self.front.paths.note(template, false);
+        } else if !(Wants::OF_STRANGERS | Wants::AUDIT).contains(wants) {
             self.asked.templates.truncate(MOST_TEMPLATES - 1);
             self.asked.templates.insert(0, (template, wants));
         }

@@ -110,7 +110,8 @@ impl<B: Backend> Session<'_, B> {
             _ => (None, arguments(&bind, prepared.argument_types(), &Arguments::default())),
         };
         let settings = self.settings.current.for_statements.clone();
-        let binding = Binding { arguments, settings, is_overtaken: false };
+        let session = self.settings.current.clone();
+        let binding = Binding { arguments, settings, session, is_overtaken: false, follows_write: false };
         // Without arguments, only a change of schema can fail it. That is worth a round trip only if the client waits.
         let may_fail =
             bind.count > 0 || !prepared.is_typed() || next.is_none_or(|next| matches!(next.tag, b'S' | b'H'));
@@ -304,14 +305,17 @@ impl<B: Backend> Session<'_, B> {
         query: &Query,
     ) -> Result<Description> {
         let statement = self.statement_to_describe(prepared, query);
-        let mut described = self.describe_statement(database.clone(), statement).await?;
+        let (home, mut described) = match self.must_look_up(query, &statement.naming) {
+            true => self.describe_across(database.clone(), statement, query).boxed().await?,
+            false => (database.clone(), self.describe_statement(database.clone(), statement).await?),
+        };
         database.iter().for_each(|database| _ = prepared.first_database.set(database.clone()));
         prepared.fix_types(
             described.parameters[..].into(),
             described.columns.as_deref(),
             described.may_be_outdated,
         );
-        if let Some(database) = database.filter(|_| !self.sees_schemas()) {
+        if let Some(database) = home.filter(|_| !self.sees_schemas()) {
             self.origins.show_description(&database, &mut described);
         }
         Ok(described)
@@ -364,6 +368,9 @@ impl<B: Backend> Session<'_, B> {
         };
         self.run_pending_in_passing().await?;
         let statement = self.statement_to_describe(prepared, query);
+        if self.must_look_up(query, &statement.naming) {
+            return Ok(false);
+        }
         let mut routed = self.routed(first.clone(), statement).await?;
         if routed.terms.as_of.is_some() || self.describe_routed(routed.clone()).await.is_err() {
             return Ok(false);
@@ -454,9 +461,7 @@ impl<B: Backend> Session<'_, B> {
         match (std::mem::replace(&mut portal.state, State::Run), statement) {
             (State::Bound(binding), Scanned::Query(query)) => {
                 // Rights may have been revoked since Bind.
-                database
-                    .iter()
-                    .try_for_each(|database| self.check_access(|access| access.check(database, query)))?;
+                database.iter().try_for_each(|database| self.check_use(database, query))?;
                 self.check_not_overtaken(&binding, query)?;
                 let mut statement = self.statement(query, binding.arguments, formats);
                 prepared.hold_to_types(&mut statement);
@@ -485,8 +490,13 @@ impl<B: Backend> Session<'_, B> {
 
     /// PostgreSQL reads the arguments and takes a query's snapshot at Bind, and we do both at Execute.
     fn check_not_overtaken(&self, binding: &Binding, query: &Query) -> Result<()> {
+        let (then, now) = (&binding.session, &self.settings.current);
+        let could_spread = || [then, now].into_iter().any(|settings| self.could_spread(query, settings));
         let change = match query.effect {
-            Effect::Read if binding.is_overtaken => "a write",
+            Effect::Read if binding.is_overtaken || binding.follows_write && could_spread() => "a write",
+            _ if !Arc::ptr_eq(then, now) && !then.entries().eq(now.entries()) && could_spread() => {
+                "a change of search_path"
+            }
             _ if zone(&binding.settings) != zone(&self.settings.current.for_statements) => {
                 "a change of time zone"
             }

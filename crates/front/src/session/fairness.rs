@@ -196,6 +196,21 @@ impl<B: Backend> Session<'_, B> {
         done?.map_err(stopped)
     }
 
+    /// Does work on a statement's text, here if it is brief.
+    pub(super) async fn work_out<T: Send + 'static>(
+        &mut self,
+        work: impl Fn() -> Result<T> + Send + Sync + 'static,
+    ) -> Result<T> {
+        self.spend(TURN / 4).await?;
+        let briefly = RunOptions { budget: Some(BRIEF_PARSE_STEPS), ..RunOptions::new(ALWAYS_THERE) };
+        match self.front.engine.on_account(&briefly, &work) {
+            Ok(done) => done,
+            Err(_) => {
+                Box::pin(self.at_length(move |engine, options| engine.on_account(options, &work))).await?
+            }
+        }
+    }
+
     fn check_not_ended(&self) -> Result<()> {
         if self.seat.line.ended.initialized() && self.launched.is_none() {
             fail!(CANCELED, "canceling statement because its session is ending");

@@ -17,6 +17,7 @@ mod administer;
 mod advisory;
 mod asked;
 mod authority;
+mod bringing;
 mod catalog;
 mod control;
 mod copying;
@@ -632,8 +633,13 @@ impl<'a, B: Backend> Session<'a, B> {
     /// The database that a statement goes to, if the role may use it so. `None` if it needs none.
     fn route(&self, query: &Query) -> Result<Option<Arc<str>>> {
         let Some(database) = self.named_database(query)? else { return Ok(None) };
-        self.check_access(|access| access.check(database, query))?;
+        self.check_use(database, query)?;
         Ok(Some(database.clone()))
+    }
+
+    /// Each piece of a statement over several databases is checked by itself.
+    fn check_use(&self, database: &str, query: &Query) -> Result<()> {
+        self.check_access(|access| if self.is_spread(query) { Ok(()) } else { access.check(database, query) })
     }
 
     fn statement(&mut self, query: &Query, arguments: Arguments, formats: Formats) -> Statement {
@@ -657,6 +663,10 @@ impl<'a, B: Backend> Session<'a, B> {
         }
         (statement.result_formats, statement.is_unaudited) = (formats, true);
         statement.sender.may_be_asked = self.may_be_asked(statement.naming.reached);
+        statement
+            .sender
+            .may_be_asked
+            .set(sql::asking::Wants::LOOK_UP, self.may_fall_through(query, &statement.naming));
         statement.sender.sends_views = !sql::format13::is_active();
         statement
     }
@@ -677,6 +687,19 @@ impl<'a, B: Backend> Session<'a, B> {
     }
 
     async fn send(
+        &mut self,
+        database: Option<Arc<str>>,
+        statement: Statement,
+        query: &Query,
+        reply: Reply,
+    ) -> Result<()> {
+        match self.must_look_up(query, &statement.naming) {
+            true => self.send_across(database, statement, query, reply).boxed().await,
+            false => self.send_to_one(database, statement, query, reply).await,
+        }
+    }
+
+    async fn send_to_one(
         &mut self,
         database: Option<Arc<str>>,
         mut statement: Statement,

@@ -18,7 +18,7 @@ impl<B: Backend> Session<'_, B> {
         self.settings.current.sees_schemas
     }
 
-    /// The one database that a statement names. `None` if it needs none.
+    /// The one database that a statement names, or any of them if it [names several](super::bringing). `None` if it needs none.
     pub(super) fn named_database<'q>(&'q self, query: &'q Query) -> Result<Option<&'q Arc<str>>> {
         let settings = &self.settings.current;
         if query.names.unqualified
@@ -30,6 +30,9 @@ impl<B: Backend> Session<'_, B> {
                 "an unqualified name while search_path is empty",
                 "Qualify the name.",
             ));
+        }
+        if self.is_spread(query) {
+            return Ok(query.names.qualifier.as_ref().or(Some(self.current_database())));
         }
         let database = query.names.resolve(&self.own, self.current_database())?;
         if query.drops_database && settings.sees_schemas && database == Some(&self.own) {

@@ -46,6 +46,13 @@ pub struct CopyOut {
     options: CopyOptions,
 }
 
+impl CopyOut {
+    /// For a query that has turned out to run elsewhere, or in another form.
+    pub fn note_sent(&mut self, database: Arc<str>, query: Query) {
+        (self.database, self.query) = (Some(database), query);
+    }
+}
+
 impl<B: Backend> Session<'_, B> {
     /// Has a query give its rows in windows. A transaction that runs again takes them all at once, so that they can be revised.
     pub(super) fn ask_for_windows(&self, statement: &mut Statement, least_rows: usize) {

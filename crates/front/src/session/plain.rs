@@ -302,6 +302,7 @@ impl<'r, B: Backend> Reader<'r, '_, B> {
         self.plain.time = self.plain.time.and(statement.timeout);
         self.statement_bytes += statement.size_in_bytes();
         if self.statement_bytes > MOST_BYTES
+            || session.must_look_up(query, &statement.naming)
             || session.access.is_frozen(&database)
             || session.may_mean_users_database(&database, &statement.naming)
             || !session.access.confine(&database, statement).ok()?

@@ -70,6 +70,9 @@ pub struct Binding {
     pub settings: Option<Arc<sql::Settings>>,
     /// The transaction has written to its database since. PostgreSQL would not show a query that.
     pub is_overtaken: bool,
+    /// The same for any database, and all of the session's settings. A statement may turn out to read [several](super::bringing).
+    pub follows_write: bool,
+    pub session: Arc<crate::settings::Settings>,
 }
 
 #[derive(Clone, Default)]
@@ -230,6 +233,7 @@ impl Portals {
         for portal in &mut self.open {
             if let State::Bound(binding) = &mut portal.state {
                 binding.is_overtaken |= portal.database.as_deref() == Some(database);
+                binding.follows_write = true;
             }
         }
     }

@@ -1,5 +1,6 @@
 //! The front, message by message, over the real SQL engine and databases in memory.
 
+mod across;
 mod asked;
 mod cancels;
 mod copying;

@@ -697,6 +697,12 @@ impl Transaction for Interactive {
         self.list(among, &ShardId(beside.clone()), cancel).await.map_err(Refusal::into_error)
     }
 
+    fn expect_to_read(&mut self, databases: &[Arc<str>]) {
+        for shard in databases.iter().map(|name| ShardId(name.clone())) {
+            self.expected.extend((!self.expected.contains(&shard)).then_some(shard));
+        }
+    }
+
     fn allow_revisions(&mut self, unheard: &Unheard) {
         self.unheard = unheard.clone();
     }

@@ -31,6 +31,7 @@ mod gray;
 pub mod groups;
 mod handovers;
 mod indexes;
+mod joins;
 mod laggards;
 mod lineages;
 mod listings;
@@ -98,6 +99,8 @@ pub static STORIES: &[Story] = &stories![
     delays::storm_of_delays in delays::prepare,
     aborts::storm_of_aborts in aborts::prepare,
     audits::storm_of_audits in audits::prepare,
+    joins::storm_of_joins in |_| {},
+    joins::a_table_appears_before_a_statement_that_passed_it_over in |_| {},
     past::storm_of_the_past in |_| {},
     past::storm_of_past_databases in |_| {},
     past::storm_of_copies in |_| {},

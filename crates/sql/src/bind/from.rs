@@ -389,6 +389,16 @@ impl Binder<'_> {
         if let Some((handles, fields)) = self.transition_table(written)? {
             return Ok((self.shelved(&handles, fields, false), None));
         }
+        if let Some((header, handles, fields)) = self.brought(written)? {
+            if !joining.locks.is_empty() {
+                let hint =
+                    "Write FOR UPDATE OF with the tables of one database, and name one of those first.";
+                return Err(SqlError::unsupported("locking rows of two databases in one statement", hint));
+            }
+            let mut source = self.shelved(&handles, fields, false);
+            super::brought::set_key(&header, &mut source.fields);
+            return Ok((source, Some(header.schema)));
+        }
         let known = self.view_sources.iter().find(|source| source.written == *written);
         if let Some(table) = system::table(written, self.path_of_text()).filter(|_| known.is_none()) {
             if !table.is_readable() && !self.is_stored_text() {
@@ -497,7 +507,7 @@ impl Binder<'_> {
             }
         } else {
             let (query, scope) = (syntax::query(&view.query)?, Scope::empty(Clause::Plain("a view")));
-            self.apart(scope, |binder| binder.subquery_source(&query, Namespace::default(), joining))?
+            self.unnamed(scope, |binder| binder.subquery_source(&query, Namespace::default(), joining))?
         };
         let may_tell_schema = self.catalog_reads > catalog_reads && source.fields.iter().any(may_tell_schema);
         self.note_stored_query(&view.query, catalog_reads, may_tell_schema)?;

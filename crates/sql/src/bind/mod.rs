@@ -8,6 +8,7 @@
 mod aggregate;
 mod barrier;
 mod bounds;
+mod brought;
 mod callee;
 mod coerce;
 mod collation;
@@ -397,6 +398,7 @@ pub struct Binder<'a> {
     catalog_reads: usize,
     hidden_catalogs: HiddenCatalogs,
     copied: Option<Arc<[Column]>>,
+    bringing: brought::Bringing,
 }
 
 impl<'a> Binder<'a> {
@@ -509,6 +511,7 @@ impl<'a> Binder<'a> {
             catalog_reads: 0,
             hidden_catalogs: HiddenCatalogs::None,
             copied: None,
+            bringing: Default::default(),
         }
     }
 
@@ -758,6 +761,7 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
     };
 
     binder.check_populated()?;
+    binder.bringing.check()?;
     let Binder { mut parameters, untyped, mut pinned, constants, writes, locks_rows, copied, .. } = binder;
     pinned.sort_by_key(|pin| pin.argument);
     if let Some(index) = untyped {

@@ -82,6 +82,7 @@ impl<'a> Binder<'a> {
                 "Call its function.",
             ));
         }
+        self.bringing.has_unnamed_code = true;
         let function =
             self.catalog.object(signature(found[at]).1).expect("an operator goes with its function");
         let whole = Name {

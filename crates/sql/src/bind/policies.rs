@@ -54,7 +54,7 @@ impl<'a> Binder<'a> {
         let outer = std::mem::replace(&mut self.view_sources, &stored.sources);
         self.securing.push(table.id);
         let bind = |binder: &mut Self| binder.nested(QUERY_DEPTH, |it| it.condition(condition, "POLICY"));
-        let bound = self.apart(Scope::new(names, Clause::WHERE), bind);
+        let bound = self.unnamed(Scope::new(names, Clause::WHERE), bind);
         self.securing.pop();
         self.used.truncate(used);
         (self.joins, self.view_sources) = (joins, outer);

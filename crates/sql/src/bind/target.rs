@@ -265,7 +265,7 @@ impl<'a> Binder<'a> {
                 .movable(source.alias.is_none());
             let outer = std::mem::replace(&mut self.view_sources, &view.sources);
             let through = std::mem::replace(&mut self.through, needs::through(view));
-            let (outputs, condition) = self.apart(Scope::new(names, Clause::Outputs), |binder| {
+            let (outputs, condition) = self.unnamed(Scope::new(names, Clause::Outputs), |binder| {
                 let condition =
                     |expr: &Expr| binder.in_clause(Clause::WHERE, |it| it.condition(expr, "WHERE"));
                 let condition = select.filter.map(condition).transpose()?.map(Typed::tested);

@@ -15,6 +15,7 @@ use super::{
     trigger::AROUND_ROW,
 };
 use crate::{
+    Piece,
     plan::{
         Late, LateRows, NewRows, OnConflict, Plan, Scalar, Step, Then, Unique, When, Write, WriteKind, Writer,
     },
@@ -79,6 +80,12 @@ impl Changer<'_> {
                     self.list_row(*table, key.collect::<Result<Row>>()?.iter());
                 }
                 output.push_stored(connection, row)?;
+                if let (Some(Piece::Part { most_bytes }), Output::Client(.., rows)) =
+                    (self.statement.map(|it| it.piece), &*output)
+                    && rows.len() > most_bytes as usize
+                {
+                    return Err(crate::across::brings_too_much());
+                }
                 if let (Some(cutter), Output::Client(.., rows)) = (&mut self.cutter, &mut *output)
                     && cutter.ends_run(connection, rows)?
                 {

@@ -94,6 +94,10 @@ pub fn explain(mut cursor: Cursor, query: impl FnOnce(&[Token]) -> Result<Query>
 }
 
 impl Query {
+    pub fn only_explains(&self) -> bool {
+        Explaining::split(&self.template).is_some_and(|(options, _)| !options.runs)
+    }
+
     pub fn is_explain_analyze(&self) -> bool {
         Explaining::split(&self.template).is_some_and(|(options, _)| options.runs)
     }

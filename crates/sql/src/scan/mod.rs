@@ -17,6 +17,7 @@ mod filter;
 mod grantees;
 mod into;
 mod masking;
+mod mentions;
 mod names;
 mod placement;
 mod prepare;
@@ -35,6 +36,7 @@ pub use declare::{Declaration, Motion};
 pub use explain::Explaining;
 pub use filter::Asked;
 pub use masking::without_values;
+pub(crate) use mentions::{Mention, Role, again, mentions};
 pub use names::Names;
 pub use placement::Placement;
 pub use prepare::Constant;
@@ -64,7 +66,9 @@ impl Scanned {
     pub fn is_compact(&self) -> bool {
         match self {
             Self::Query(Query { may_change_schema, names, cursor, .. }) => {
-                !(*may_change_schema || names.catalog) && names.schemas.is_empty() && cursor.is_none()
+                !(*may_change_schema || names.catalog || names.other.is_some())
+                    && names.schemas.is_empty()
+                    && cursor.is_none()
             }
             Self::Control(control) => matches!(control, Control::Begin { .. } | Control::Commit { .. }),
             Self::Copy(_) => false,

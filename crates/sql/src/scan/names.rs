@@ -13,6 +13,7 @@ use super::{
     cursor,
     keyword::Keyword,
     lexer::{Kind, Token},
+    mentions::{Mention, Role},
     subject::{Schemas, Subject},
 };
 use crate::{PUBLIC, database::BLANK_TEMPLATES, naming::PUBLIC_ALIAS};
@@ -21,6 +22,10 @@ use crate::{PUBLIC, database::BLANK_TEMPLATES, naming::PUBLIC_ALIAS};
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Names {
     pub qualifier: Option<Arc<str>>,
+    /// A second database, which stays in the template.
+    pub other: Option<Box<str>>,
+    /// If it may name several: its template with all their names left in, and a mark for the first's.
+    pub spelt: Option<Arc<str>>,
     /// The schemas that it names after that database, as in `m1.audit.events`.
     pub schemas: Vec<String>,
     /// It names something in the database that the client connected to: by its schema, or as `public`.
@@ -88,7 +93,7 @@ impl Names {
         let Some(first) = named.next() else {
             return Ok((self.catalog && !self.concern_only_sessions()).then_some(current));
         };
-        match named.find(|other| *other != first) {
+        match named.find(|other| *other != first).map(|other| &**other).or(self.other.as_deref()) {
             Some(other) => Err(two_databases(first, other)),
             None => Ok(Some(first)),
         }
@@ -145,7 +150,7 @@ impl Names {
                 ));
             }
             ("public", _) => self.public = true,
-            (_, Some(earlier)) if **earlier != *qualifier => return Err(two_databases(earlier, qualifier)),
+            (_, Some(earlier)) if **earlier != *qualifier => _ = self.other.get_or_insert(qualifier.into()),
             (_, Some(_)) => {}
             (_, None) => self.qualifier = Some(qualifier.into()),
         }
@@ -153,10 +158,10 @@ impl Names {
     }
 }
 
-fn two_databases(one: &str, other: &str) -> SqlError {
+pub(super) fn two_databases(one: &str, other: &str) -> SqlError {
     SqlError::unsupported(
         format_args!("a statement over two databases (\"{one}\" and \"{other}\")"),
-        "Use one statement for each database. A transaction may span any number of them.",
+        "Only a query or a write of rows may read several, without their catalogs. Use one statement for each database.",
     )
 }
 
@@ -216,6 +221,10 @@ pub struct Walk {
     acts_on_session: bool,
     pub sets_sequence: bool,
     pub manages_database: bool,
+    /// The text is the session's own, and may name [brought](crate::across) rows.
+    is_sessions: bool,
+    /// Set by a caller that wants them.
+    pub mentions: Option<Vec<Mention>>,
 }
 
 fn kind_at(tokens: &[Token], index: Option<usize>) -> Option<Kind> {
@@ -228,7 +237,13 @@ impl Walk {
             (std::mem::take(&mut self.outer), std::mem::take(&mut self.common_tables));
         outer.clear();
         common_tables.clear();
-        *self = Self { sees_schemas: self.sees_schemas, outer, common_tables, ..Self::default() };
+        let (sees_schemas, is_sessions, mentions) =
+            (self.sees_schemas, self.is_sessions, self.mentions.take());
+        *self = Self { sees_schemas, is_sessions, mentions, outer, common_tables, ..Self::default() };
+    }
+
+    pub fn for_session(sees_schemas: bool) -> Self {
+        Self { sees_schemas, is_sessions: true, ..Self::default() }
     }
 
     /// Whether all that it wants of its session is who its client is, which any database can be told.
@@ -325,6 +340,7 @@ impl Walk {
         {
             wanted = Wanted::Table;
         }
+        let mut table_role = None;
         let qualifiers = match wanted {
             Wanted::Nothing => {
                 self.function(tokens[index + length - 1].kind);
@@ -384,11 +400,28 @@ impl Walk {
                     && self.common_tables.iter().any(|&common| cursor::name(text, &tokens[common]) == table);
                 let schema = (parts > 1).then(|| part(parts - 2));
                 self.table(&table, schema.as_deref(), shadowed && parts == 1);
+                // As in `FROM current_date` and `ROWS FROM (...)`.
+                let is_other = || {
+                    shadowed
+                        || is_reserved(text, &tokens[index])
+                        || table == "rows"
+                            && kind_at(tokens, Some(index + 1)) == Some(Kind::Word(Keyword::From))
+                };
+                if self.mentions.is_some() && (parts > 1 || !is_other()) {
+                    table_role = Some(if wanted == Wanted::Table { Role::Target } else { Role::Source });
+                }
                 parts - 1
             }
         };
+        if let Some(mentions) = &mut self.mentions {
+            let other_role = if qualifiers + 1 == parts { Role::Object } else { Role::Column };
+            let role = table_role.or((qualifiers > 0).then_some(other_role));
+            mentions
+                .extend(role.map(|role| Mention::new(role, qualifiers, text, tokens, index..index + length)));
+        }
         let replacement = match qualifiers {
             0 => None,
+            _ if self.is_sessions && part(0).starts_with(crate::across::BROUGHT) => None,
             1 => self.names.note_all(&part(0), None, self.sees_schemas)?,
             _ => self.names.note_all(&part(0), Some(&part(1)), self.sees_schemas)?,
         };

@@ -9,10 +9,13 @@ use super::{
     cursor::{self, Cursor},
     keyword::{Keyword, is_type_word},
     lexer::{Kind, Token, continues_word},
-    names::{Names, Walk, is_system_table},
+    mentions::QUALIFIER,
+    names::{Names, Walk, is_system_table, two_databases},
     shapes::{Hole, LONGEST_BYTES, UNLIFTED_NUMBERS},
 };
-use crate::{Arguments, Effect, database::BLANK_TEMPLATES, statement::MAX_PARAMETERS};
+use crate::{
+    Arguments, Effect, PUBLIC, database::BLANK_TEMPLATES, naming::PUBLIC_ALIAS, statement::MAX_PARAMETERS,
+};
 
 /// Literals beyond this many stay in the text, because SQLite takes 32,766 variables at most.
 const MAX_ARGUMENTS: usize = 30_000;
@@ -22,6 +25,18 @@ const MAX_ARGUMENTS: usize = 30_000;
 pub struct Draft {
     pub text: String,
     pub holes: Vec<(Hole, Range<usize>)>,
+    /// What stands in the template for a database's name, and whether that was the qualifier or `public`.
+    removed: Vec<(Range<usize>, bool)>,
+}
+
+/// See [`Names::spelt`].
+fn spelt(template: &str, removed: &[(Range<usize>, bool)]) -> String {
+    let (mut spelt, mut copied) = (String::new(), 0);
+    for (range, is_qualifier) in removed {
+        spelt.extend([&template[copied..range.start], if *is_qualifier { QUALIFIER } else { PUBLIC }, "."]);
+        copied = range.end;
+    }
+    spelt + &template[copied..]
 }
 
 /// Copies the text in runs, between the places where it changes.
@@ -49,7 +64,7 @@ pub fn query(
     tokens: &[Token],
     declared: usize,
     walk: &mut Walk,
-    Draft { text: template, holes }: &mut Draft,
+    Draft { text: template, holes, removed }: &mut Draft,
 ) -> Result<Query> {
     use Keyword::{Delete, Insert, Merge, Select, Table, Update, Values, With};
     let first = tokens[0].kind;
@@ -75,6 +90,7 @@ pub fn query(
     walk.is_granting =
         !is_data && Cursor::new(text, tokens).eat_any(&["grant", "revoke", "alter default privileges"]);
     template.clear();
+    removed.clear();
     let mut writer = Writer { text, copied_to: tokens[0].start, template };
 
     let is_short = tokens[tokens.len() - 1].end - tokens[0].start <= LONGEST_BYTES;
@@ -90,9 +106,17 @@ pub fn query(
             Kind::Word(_) | Kind::QuotedName => {
                 let replacement;
                 (length, replacement) = walk.name(text, tokens, index)?;
-                if let Some(replacement) = replacement {
-                    writer.skip(token.start, tokens[index + 2].start).push_str(replacement);
-                    if walk.names.qualifier.as_deref() == Some(&cursor::name(text, token)) {
+                let first = replacement.map(|_| cursor::name(text, token));
+                let is_qualifier = first.is_some() && walk.names.qualifier.as_deref() == first.as_deref();
+                if let Some(replacement) =
+                    replacement.filter(|_| is_qualifier || first.as_deref() == Some(PUBLIC))
+                {
+                    let template = writer.skip(token.start, tokens[index + 2].start);
+                    if replacement != PUBLIC_ALIAS && is_data {
+                        removed.push((template.len()..template.len() + replacement.len(), is_qualifier));
+                    }
+                    template.push_str(replacement);
+                    if is_qualifier {
                         let quote = usize::from(token.kind == Kind::QuotedName);
                         note_hole(Hole::Database, token.start + quote..token.end - quote);
                     }
@@ -139,6 +163,14 @@ pub fn query(
             !is_data || walk.names.catalog && walk.sees_schemas || names_stranger(text, tokens);
     }
     let mut names = std::mem::take(&mut walk.names);
+    match (&names.qualifier, &names.other) {
+        (Some(one), Some(other)) if !is_data || is_call => return Err(two_databases(one, other)),
+        (one, other) => {
+            let ways = [one.is_some(), other.is_some(), names.public, names.unqualified];
+            let may_spread = is_data && ways.into_iter().filter(|&is_used| is_used).count() > 1;
+            names.spelt = may_spread.then(|| spelt(template, removed).into());
+        }
+    }
     // Only its database can tell a locked table's name.
     names.other_tables |= names.lists_locks
         && tokens.iter().any(|token| token.text(text).to_ascii_lowercase().ends_with("regclass"));

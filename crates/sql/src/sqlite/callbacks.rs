@@ -64,6 +64,8 @@ pub mod names {
     pub const COLLECT: &str = "pg_collect";
     pub const MEMBER: &str = "pg_member";
     pub const SYSTEM: &str = "pg_system";
+    /// `(argument, types, rows)`
+    pub const BROUGHT: &str = "pg_brought";
     /// `(handle, column)`
     pub const CELL: &str = "pg_cell";
     /// `(key, value)` shelves a row of that one value, and gives its handle. `(key)` gives it again, or NULL.
@@ -299,6 +301,15 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
         for_members.with(|_| made)
     })?;
     scalar!(names::SYSTEM, steady, |call, context| system::shelve(text(call, 0), context).map(context::list));
+    scalar!(names::BROUGHT, steady, |call, context| {
+        let (argument, rows) = (call.get_raw(0).as_i64(), call.get_raw(2).as_blob());
+        crate::across::rows::shelve(
+            context,
+            argument.unwrap_or_default(),
+            text(call, 1),
+            rows.unwrap_or_default(),
+        )
+    });
     scalar!(names::CELL, steady, |call, context| match (call.get_raw(0), call.get_raw(1)) {
         (ValueRef::Integer(row), ValueRef::Integer(at)) =>
             Ok(context.shelf.cell(row as usize, at as usize).clone()),

@@ -306,6 +306,8 @@ pub struct Shelf {
     pub members: Vec<crate::run::MemberRows>,
     /// The handles of the rows of each transition table in sight, once it has been read.
     pub transitions: Vec<(crate::variables::Transition, Option<String>)>,
+    /// Likewise, of the rows in each argument that has been [brought](crate::across).
+    pub brought: Vec<(i64, String)>,
     /// Likewise, of each system table that has been read.
     pub system: Vec<(&'static str, Range<usize>)>,
     /// The handle of the value of each subquery that runs only once, by the subquery's key.

@@ -118,6 +118,11 @@ pub fn is_strict(name: &str) -> bool {
     SCALARS.is_strict(name)
 }
 
+/// Whether it is a function that gives one value, and none of its name is volatile.
+pub fn is_steady(name: &str) -> bool {
+    SCALARS.is_steady(name) && !GENERATORS.contains(name) && !AGGREGATES.contains(name)
+}
+
 pub fn is_set_function(name: &str) -> bool {
     GENERATORS.contains(name)
 }

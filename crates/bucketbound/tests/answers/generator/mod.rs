@@ -103,7 +103,7 @@ impl Generator {
         self.common.clear();
         let sql = make(self);
         let parameters = self.parameters.take().unwrap_or_default();
-        Request { sql, without_modifiers: parameters.is_empty(), parameters, data: String::new() }
+        Request { sql, without_modifiers: parameters.is_empty(), parameters, ..Request::parse("") }
     }
 
     fn chance(&mut self, percent: u32) -> bool {

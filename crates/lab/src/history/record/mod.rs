@@ -63,6 +63,8 @@ struct Shared {
     planner: Mutex<Planner>,
     transactions: Mutex<Vec<Transaction>>,
     past: Mutex<Past>,
+    /// Set once statements read several databases.
+    joins: OnceLock<()>,
     /// Set once clients look back.
     outlook: OnceLock<Outlook>,
     /// The copies that were left when their makers stopped.
@@ -87,6 +89,7 @@ impl Workload {
             planner: Mutex::new(Planner::new(shape.databases, seed)),
             transactions: Mutex::default(),
             past: Mutex::default(),
+            joins: OnceLock::new(),
             outlook: OnceLock::new(),
             copies: Mutex::default(),
             running: Arc::default(),
@@ -122,6 +125,16 @@ impl Workload {
     /// plan to send those a statement at a time, and retry them themselves.
     pub fn avoid_reruns(&self, avoids: bool) {
         self.0.planner.lock().avoids_reruns = avoids;
+    }
+
+    /// From now on, half of all reads are made by a statement that also uses another database.
+    pub fn join_databases(&self) {
+        self.0.joins.get_or_init(|| ());
+    }
+
+    fn home_of_join(&self) -> Option<u32> {
+        let databases = self.0.shape.databases;
+        self.0.joins.get().map(|()| self.pick(2 * databases as usize) as u32).filter(|&home| home < databases)
     }
 
     /// Connects to a node that is about to be paused. After `delay`, a read and a write for each

@@ -7,7 +7,7 @@ use host::Stream;
 use super::{Plan, Workload, sql};
 use crate::{
     client::{self, Connection, Failure, Statement, Style},
-    history::{Action, Answer, Outcome, Step, Transaction, WriteId},
+    history::{Action, Answer, Outcome, Step, Table, Transaction, WriteId},
 };
 
 /// Between the statements of an interactive transaction.
@@ -128,10 +128,22 @@ impl Session {
         let mut statements = Vec::from_iter(begin.map(Statement::new));
         // For each statement, the step that it belongs to.
         let mut owners = vec![None; statements.len()];
-        for &action in actions {
+        // The reads that share a statement with the append after them.
+        let (mut shared, mut actions) = (Vec::new(), actions.iter().copied().peekable());
+        while let Some(action) = actions.next() {
             let number = attempt.steps.len();
             attempt.steps.push(Step { action, answer: Answer::Silence });
-            statements.extend(sql::statements(action, WriteId::new(attempt.id, number)));
+            match (action, actions.peek().copied(), self.workload.home_of_join()) {
+                (Action::Read(read), Some(next @ Action::Append(row)), Some(_))
+                    if read.table == Table::Lists =>
+                {
+                    statements.push(sql::append_and_read(row, WriteId::new(attempt.id, number + 1), read));
+                    attempt.steps.push(Step { action: next, answer: Answer::Silence });
+                    shared.extend(actions.next().map(|_| number));
+                }
+                (Action::Read(row), _, Some(home)) => statements.push(sql::read_from(home, row)),
+                _ => statements.extend(sql::statements(action, WriteId::new(attempt.id, number))),
+            }
             owners.resize(statements.len(), Some(number));
         }
         statements.extend(end.map(Statement::new));
@@ -150,6 +162,10 @@ impl Session {
                 None if answer.tag != statement.sql => return Err(unexpected()),
                 None => {}
             }
+            owner
+                .iter()
+                .filter(|it| shared.contains(it))
+                .for_each(|read| attempt.steps[read + 1].answer = Answer::Done);
         }
         let Some(refusal) = refusal else {
             let complete = answers.len() == statements.len();

@@ -63,6 +63,21 @@ pub fn statements(action: Action, write: WriteId) -> Vec<Statement> {
     }
 }
 
+/// A read, by a statement that runs in another database.
+pub fn read_from(home: u32, row: Row) -> Statement {
+    let (home, rows) = (database_name(home), select(&database_name(row.database), row.table));
+    let sql = format!("SELECT r.* FROM {home}.accounts a, ({rows} WHERE id = $1) r WHERE a.id = 0");
+    Statement::new(sql).with(row.key as i64)
+}
+
+/// An append that also reads a list of another database, and answers as that read would.
+pub fn append_and_read(appended: Row, write: WriteId, read: Row) -> Statement {
+    let mut append = statements(Action::Append(appended), write).remove(0);
+    let items = format!("SELECT items FROM {}.lists WHERE id = $3", database_name(read.database));
+    append.sql = format!("{} RETURNING $3::bigint, ({items})", append.sql);
+    append.with(read.key as i64)
+}
+
 /// `None` if no server could rightly give this answer to one of this action's statements.
 pub fn answer(action: Action, answer: &client::Answer) -> Option<Answer> {
     match (action, &answer.rows[..], answer.count()) {

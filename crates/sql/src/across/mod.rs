@@ -1,0 +1,38 @@
+//! A statement that reads several databases.
+//!
+//! It still runs on one, its *home*. Its session splits it into ordinary statements: a *part* for each table of another
+//! database, and the *rest*, which gets the parts' rows as arguments. For
+//!
+//! ```sql
+//! UPDATE m1.invoices i SET tax = cents * rate FROM reference.rates r WHERE r.region = i.region AND r.year = $1
+//! ```
+//!
+//! the part is `SELECT region, rate, year FROM reference.rates WHERE year = $1`, and the rest is the same UPDATE with
+//! `pg_brought_1.rates` in the table's place. Each is scanned, authorised and run as if the client had sent it.
+//!
+//! The rest keeps every condition. So a part may bring too much, and need only bring all that could matter.
+//!
+//! | Module | Does |
+//! |---|---|
+//! | `header` | Asks a database what its tables look like, and holds the transaction to the answer |
+//! | `split` | Finds each table's database and the home, and writes the parts and the rest |
+//! | `columns`, `filters` | Say which columns and which rows a part must bring |
+//! | `rows` | Packs those rows, and unpacks them at home |
+
+mod columns;
+mod filters;
+pub(crate) mod header;
+pub(crate) mod rows;
+mod split;
+
+pub use header::Header;
+pub use rows::{MAX_BROUGHT_BYTES, brings_too_much};
+pub use split::{LookUp, Part, Place, Split, Spread};
+
+/// How the schemas begin that stand for brought rows. Only the session's own text has them.
+pub(crate) const BROUGHT: &str = "pg_brought_";
+
+/// The number in such a schema's name.
+pub(crate) fn number_in(schema: &str) -> Option<usize> {
+    schema.strip_prefix(BROUGHT)?.parse().ok()
+}

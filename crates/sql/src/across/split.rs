@@ -1,0 +1,356 @@
+//! From a statement that names several databases to its parts and its rest.
+
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
+
+use syntax::lexer::{Kind, Lexer, Token};
+use values::{Result, SqlError, fail, quote_identifier as quote};
+
+use super::{
+    BROUGHT,
+    columns::Words,
+    filters::{self, Reading},
+    header::Header,
+};
+use crate::{
+    Arguments, PUBLIC, Statement,
+    catalog::{Name, no_relation},
+    naming::is_system_schema,
+    parse::{self, Tree},
+    scan::{self, Explaining, Mention, Query, Role},
+};
+
+/// Each is a trip to an owner, and a step that COMMIT repeats.
+const MAX_TABLES: usize = 1000;
+
+/// Where a statement's names lead.
+#[derive(Clone)]
+pub struct Place {
+    /// The database that the client connected to.
+    pub own: Arc<str>,
+    pub sees_schemas: bool,
+    /// The databases that an unqualified name is looked for in.
+    pub path: Vec<Arc<str>>,
+    /// The one that the session sends such a name to.
+    pub current: Arc<str>,
+}
+
+impl Place {
+    /// The database and the schema that a name's qualifiers stand for.
+    fn qualified(&self, qualifiers: &[String]) -> Option<(Arc<str>, String)> {
+        let database = |name: &str| if name == PUBLIC { self.own.clone() } else { name.into() };
+        match qualifiers {
+            [] => None,
+            [schema]
+                if self.sees_schemas && (!schema.starts_with("pg_") || schema.starts_with("pg_temp")) =>
+            {
+                Some((self.own.clone(), schema.clone()))
+            }
+            [name] => Some((database(name), PUBLIC.into())),
+            [name, schema, ..] => Some((database(name), schema.clone())),
+        }
+    }
+
+    /// What the client would write before a name to mean this schema of this database.
+    fn qualifier(&self, database: &str, schema: Option<&str>) -> String {
+        let is_own = *database == *self.own;
+        match schema {
+            None => String::new(),
+            Some(schema) if is_own && (self.sees_schemas || schema == PUBLIC) => {
+                format!("{}.", quote(schema))
+            }
+            Some(PUBLIC) if !self.sees_schemas => format!("{}.", quote(database)),
+            Some(schema) => format!("{}.{}.", quote(database), quote(schema)),
+        }
+    }
+
+    /// Where a table may be, in order, and what it would be called there.
+    fn candidates(&self, table: &Mention) -> Vec<(Arc<str>, Name)> {
+        let called = |schema| Name { schema, name: table.name.clone() };
+        let schema = (!self.sees_schemas).then(|| PUBLIC.into());
+        match self.qualified(&table.qualifiers) {
+            Some((database, schema)) => vec![(database, called(Some(schema)))],
+            None => self.path.iter().map(|database| (database.clone(), called(schema.clone()))).collect(),
+        }
+    }
+}
+
+/// The tables to ask one database about.
+pub struct LookUp {
+    pub database: Arc<str>,
+    pub names: Vec<Name>,
+    /// It reads them all, so its session treats it as it must the look-up.
+    pub query: Query,
+}
+
+/// One of the statement's tables.
+struct Table {
+    mention: Mention,
+    /// Where it has been looked for in vain.
+    misses: usize,
+    found: Option<(Arc<str>, Name, Header)>,
+}
+
+/// A statement whose tables are being looked for.
+#[derive(Clone)]
+pub struct Spread {
+    place: Place,
+    text: Arc<str>,
+    tokens: Arc<[Token]>,
+    arguments: usize,
+    explaining: Option<Explaining>,
+    /// The qualified names of columns, functions and types.
+    others: Arc<[Mention]>,
+    tables: Vec<Arc<Table>>,
+    /// It may call a function that only the search path could find.
+    follows_path: bool,
+}
+
+/// A query of one database, whose rows the rest needs.
+pub struct Part {
+    pub query: Query,
+    /// The place among the statement's arguments of each of its own.
+    arguments: Vec<usize>,
+    pub header: Header,
+}
+
+pub struct Split {
+    pub parts: Vec<Part>,
+    /// After the statement's arguments it takes those of [`Arguments::push_brought`] for each part, and then its literals.
+    pub rest: Query,
+}
+
+impl Part {
+    /// Whether it needs the type of a parameter that only the whole statement can tell.
+    pub fn lacks_types(&self, statement: &Statement) -> bool {
+        let mut all = statement.typed_arguments().enumerate();
+        all.any(|(at, it)| it.oid == 0 && it.source != crate::Source::Literal && self.arguments.contains(&at))
+    }
+
+    pub fn arguments(&self, statement: &Statement) -> Arguments {
+        let (all, mut own) = (Vec::from_iter(statement.typed_arguments()), Arguments::default());
+        self.arguments.iter().filter_map(|&at| all.get(at)).for_each(|&argument| own.push(argument));
+        own.append(&self.query.literals);
+        own
+    }
+}
+
+/// Puts each text in the place of its range. The ranges do not overlap.
+fn replaced(text: &str, mut changes: Vec<(Range<usize>, String)>) -> String {
+    changes.sort_by_key(|(range, _)| range.start);
+    let (mut new, mut copied) = (String::new(), 0);
+    for (range, with) in changes {
+        new.extend([&text[copied..range.start], " ", &with]);
+        copied = range.end;
+    }
+    new + &text[copied..]
+}
+
+fn tokens_of(text: &str) -> Result<Vec<Token>> {
+    let mut tokens = Vec::new();
+    Lexer::new(text).next_statement(&mut tokens)?;
+    account::spend(tokens.len())?;
+    Ok(tokens)
+}
+
+impl Spread {
+    /// `arguments` is how many its statement has, literals included.
+    pub fn new(query: &Query, arguments: usize, place: Place) -> Result<Self> {
+        let (explaining, text) = query.with_databases();
+        syntax::refuse_any(&[(
+            text.to_ascii_lowercase().contains(BROUGHT),
+            "a name that begins with pg_brought_",
+        )])?;
+        let tokens = tokens_of(&text)?;
+        let mentions = scan::mentions(&text, &tokens, place.sees_schemas)?;
+        let is_ours = |it: &Mention| !it.qualifiers.last().is_some_and(|schema| is_system_schema(schema));
+        let (tables, others): (Vec<_>, Vec<_>) = mentions
+            .into_iter()
+            .filter(is_ours)
+            .partition(|it| matches!(it.role, Role::Source | Role::Target));
+        if tables.len() > MAX_TABLES {
+            fail!(TOO_COMPLEX, "a statement over several databases may name at most {MAX_TABLES} tables");
+        }
+        Ok(Self {
+            place,
+            tokens: tokens.into(),
+            text: text.into(),
+            arguments,
+            explaining,
+            others: others.into(),
+            tables: tables
+                .into_iter()
+                .map(|mention| Table { mention, misses: 0, found: None }.into())
+                .collect(),
+            follows_path: query.names.may_call_stored_code,
+        })
+    }
+
+    /// The next place to look in for a table that has not been found.
+    fn wanted(&self, table: &Table) -> Option<(Arc<str>, Name)> {
+        table.found.is_none().then(|| self.place.candidates(&table.mention).into_iter().nth(table.misses))?
+    }
+
+    /// `None` once every table has been found, or is nowhere.
+    pub fn next_look_up(&self) -> Result<Option<LookUp>> {
+        let wanted = Vec::from_iter(self.tables.iter().filter_map(|table| self.wanted(table)));
+        let Some((database, _)) = wanted.first().cloned() else { return Ok(None) };
+        let mut names = Vec::new();
+        for (_, name) in wanted.into_iter().filter(|it| it.0 == database) {
+            names.extend((!names.contains(&name)).then_some(name));
+        }
+        let list = Vec::from_iter(names.iter().map(|name| self.spelt(&database, name))).join(", ");
+        let query = scan::again(&format!("SELECT FROM {list}"), 0, self.place.sees_schemas)?;
+        Ok(Some(LookUp { database, names, query }))
+    }
+
+    fn spelt(&self, database: &str, name: &Name) -> String {
+        self.place.qualifier(database, name.schema.as_deref()) + &quote(&name.name)
+    }
+
+    pub fn hear(&mut self, asked: &LookUp, headers: &[Option<Header>]) {
+        for at in 0..self.tables.len() {
+            let Some((database, name)) = self.wanted(&self.tables[at]).filter(|it| it.0 == asked.database)
+            else {
+                continue;
+            };
+            let header = asked.names.iter().zip(headers).find(|it| *it.0 == name).and_then(|it| it.1.clone());
+            let Table { mention, misses, .. } = &*self.tables[at];
+            let (mention, misses) = (mention.clone(), misses + usize::from(header.is_none()));
+            self.tables[at] = Table { mention, misses, found: header.map(|it| (database, name, it)) }.into();
+        }
+    }
+
+    /// Whether all its tables are in the database that the session would send it to anyway.
+    pub fn is_at_home(&self) -> bool {
+        self.tables.iter().all(|table| table.found.as_ref().is_some_and(|it| it.0 == self.place.current))
+    }
+
+    /// Whether some table was in no database that it was looked for in.
+    pub fn lacks_table(&self) -> bool {
+        self.tables.iter().any(|table| table.found.is_none())
+    }
+
+    /// The database that it writes, or whose functions and types it names, or else that of its first table.
+    fn home(&self, found: &[(&Mention, &Arc<str>, &Name, &Header)]) -> Result<Arc<str>> {
+        let written = found.iter().filter(|it| it.0.role == Role::Target).map(|it| it.1.clone());
+        let objects = self.others.iter().filter(|it| it.role == Role::Object);
+        let bound = BTreeSet::from_iter(
+            written.chain(objects.filter_map(|it| Some(self.place.qualified(&it.qualifiers)?.0))),
+        );
+        if let [one, other, ..] = Vec::from_iter(&bound)[..] {
+            return Err(SqlError::unsupported(
+                format_args!(
+                    "a statement that writes, or takes functions or types from, two databases (\"{one}\" and \"{other}\")"
+                ),
+                "Use one statement for each. A transaction may write any number of databases.",
+            ));
+        }
+        let on_path = found.iter().find(|it| self.follows_path && *it.1 == self.place.current);
+        bound.into_iter().chain(on_path.or(found.first()).map(|it| it.1.clone())).next().ok_or_else(|| {
+            SqlError::unsupported(
+                "a statement over the sequences of two databases",
+                "Use one statement for each.",
+            )
+        })
+    }
+
+    pub fn split(&self) -> Result<Split> {
+        let mut found = Vec::new();
+        for Table { mention, found: own, .. } in self.tables.iter().map(|it| &**it) {
+            let written =
+                || [&mention.qualifiers[..], std::slice::from_ref(&mention.name)].concat().join(".");
+            let (database, name, header) = own.as_ref().ok_or_else(|| no_relation(&written()))?;
+            found.push((mention, database, name, header));
+        }
+        let home = self.home(&found)?;
+
+        // A schema elsewhere gets a name of its own, since every merchant has a `public`.
+        let schemas = Vec::from_iter(found.iter().map(|it| (it.1.clone(), it.3.schema.clone())));
+        let label = |schema: &(Arc<str>, String)| {
+            format!("{BROUGHT}schema_{}", schemas.iter().position(|it| it == schema).unwrap_or(schemas.len()))
+        };
+        let elsewhere = |column: &Mention| {
+            let schema = self
+                .place
+                .qualified(&column.qualifiers)
+                .filter(|it| column.role == Role::Column && it.0 != home)?;
+            Some((column.span.clone(), label(&schema) + "."))
+        };
+        let mut changes = Vec::from_iter(self.others.iter().filter_map(elsewhere));
+
+        let readings = if found.iter().all(|it| *it.1 == home) {
+            Vec::new()
+        } else {
+            self.readings(&found, changes.clone())?
+        };
+        let is_table = |at: usize| found.iter().any(|it| it.0.tokens.contains(&at));
+        let (words, mut parts) = (Words::of(&self.text, &self.tokens, is_table), Vec::new());
+        let takes_conditions = !found.iter().any(|it| it.3.has_own_operators);
+        for (at, &(mention, database, name, header)) in found.iter().enumerate() {
+            if *database == home {
+                let has_fallen_through = mention.qualifiers.is_empty() && home != self.place.current;
+                changes.extend(
+                    has_fallen_through
+                        .then(|| (mention.span.clone(), self.place.qualifier(&home, Some(PUBLIC)))),
+                );
+                continue;
+            }
+            let Some(Reading { alias, is_only, conditions }) = &readings[at] else {
+                return syntax::refuse("another database's table in this place");
+            };
+            let columns = words.columns(header, alias.as_deref())?;
+            let output = |it: &super::header::Attribute| {
+                quote(&it.name) + if it.oid.is_none() { "::text" } else { "" }
+            };
+            let outputs = Vec::from_iter(columns.iter().map(output)).join(", ");
+            let mut text = format!(
+                "SELECT {outputs} FROM {}{}",
+                if *is_only { "ONLY " } else { "" },
+                self.spelt(database, name)
+            );
+            let spelt = conditions
+                .iter()
+                .filter(|_| takes_conditions)
+                .filter_map(|it| syntax::stored(it, syntax::expression).ok());
+            for (number, condition) in spelt.enumerate() {
+                text += &format!(" {} ({condition})", if number == 0 { "WHERE" } else { "AND" });
+            }
+            changes.push((mention.span.clone(), format!("{BROUGHT}{}.", self.arguments + 2 * parts.len())));
+            parts.push(self.part(&text, Header { schema: label(&schemas[at]), columns, ..header.clone() })?);
+        }
+        let rest = scan::again(
+            &replaced(&self.text, changes),
+            self.arguments + 2 * parts.len(),
+            self.place.sees_schemas,
+        )?;
+        Ok(Split {
+            parts,
+            rest: self.explaining.into_iter().try_fold(rest, |rest, options| options.of(rest))?,
+        })
+    }
+
+    /// `changes` are those to the qualifiers of columns.
+    fn readings(
+        &self,
+        found: &[(&Mention, &Arc<str>, &Name, &Header)],
+        mut changes: Vec<(Range<usize>, String)>,
+    ) -> Result<Vec<Option<Reading>>> {
+        changes
+            .extend(found.iter().enumerate().map(|(at, it)| (it.0.span.clone(), format!("{BROUGHT}{at}."))));
+        let Tree::Parsed(statement) = parse::statement(&replaced(&self.text, changes))? else {
+            return syntax::refuse("this statement over several databases");
+        };
+        Ok(filters::readings(&statement, &Vec::from_iter(found.iter().map(|it| it.3))))
+    }
+
+    /// Gives it only the arguments that it uses.
+    fn part(&self, text: &str, header: Header) -> Result<Part> {
+        let (mut arguments, mut changes) = (Vec::new(), Vec::new());
+        for token in tokens_of(text)?.iter().filter(|token| token.kind == Kind::Parameter) {
+            arguments.push(token.text(text)[1..].parse::<usize>().unwrap_or(0).wrapping_sub(1));
+            changes.push((token.start..token.end, format!("${}", arguments.len())));
+        }
+        let query = scan::again(&replaced(text, changes), arguments.len(), self.place.sees_schemas)?;
+        Ok(Part { query, arguments, header })
+    }
+}
