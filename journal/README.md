@@ -52,12 +52,13 @@ Entries keep the words of their day. The code has since taken the ones that data
 | ownership | [Recovering while the claim is made](cold-takeovers.md) | current |
 | ownership | [One lease and one directory for each group of databases](groups.md) | current |
 | ownership | [A list compares editions, and claims no idle group](listing-the-fleet.md) | current |
-| ownership | [A busy database moves only if its node is strained](moving-for-load.md) | current |
+| ownership | [The map places groups by load and lateness, and orders the busiest locks](placing-by-load-and-lateness.md) | current |
 | ownership | [Restarting over real data](restarting-over-real-data.md) | current |
 | ownership | [One advisory map names few owners](the-map-of-owners.md) | current |
 | ownership | [Where a mass restart waits](where-a-restart-waits.md) | current |
 | ownership | [One node winds a dead log up, and a last floor replaces the floor re-check](winding-up-a-log.md) | current |
 | ownership | [How many takeovers at once](many-takeovers-at-once.md) | replaced |
+| ownership | [A busy database moves only if its node is strained](moving-for-load.md) | replaced |
 | ownership | [A takeover in one round trip](takeover-in-one-round-trip.md) | replaced |
 | failover | [A second for bystanders, with room to spare](bystanders.md) | current |
 | failover | [Two nodes that are cut from each other talk through a third](detours.md) | current |

@@ -1,6 +1,8 @@
 # A busy database moves only if its node is strained
 
-Kind: decision. Area: ownership. Status: current.
+Kind: decision. Area: ownership. Status: replaced.
+
+[The map](placing-by-load-and-lateness.md) now places groups by load.
 
 ## The problem
 

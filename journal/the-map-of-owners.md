@@ -53,9 +53,10 @@ Our one pair of runs (`--nodes 8 --rate 400000 --only-payments --merchants 4000 
 The map changes only which node a group is handed to, by the handover that a joining node has always caused. So rights, savepoints, cursors, locks, stored code, partitions, the past, copies and the feed meet nothing new, and every storm that has them now also has stale, lost, damaged and rival maps.
 A backup holds no map. Memory is one of its inputs. Failover has `spares_take_over_when_every_owner_fails`. Nothing is stored or sent before format 14 is active.
 
+[A later entry](placing-by-load-and-lateness.md) has placing by load and by lateness, and the order of locks.
+
 ## Not done
 
-- **Placing by load, and striking off late owners.** `Workload` is where a group's processor time goes, `Trend` counts how long a condition has lasted, and `Choice` already ranks by lateness. Until then `strain.rs` sheds load, among the owners.
 - Spares are cold, and frames do not carry the map's number. A node learns of a new map from a notice, or from its next listing.
 - The thresholds have not met real machines, and `chaos` has no changing map.
 - Adding nodes before a peak does not add owners. The load does, two and a half times in each step.

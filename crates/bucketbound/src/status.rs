@@ -171,50 +171,107 @@ struct MapStatus {
     /// Neither is there while every node owns because no map has been needed.
     number: Option<u64>,
     reason: Option<String>,
-    owners: Vec<Owner>,
+    /// Those of the last few maps, by their numbers.
+    reasons: BTreeMap<u64, String>,
+    owners: Vec<String>,
     spares: Vec<String>,
+    /// How many groups it places elsewhere than they hash to, and how many it has in its order of locks.
+    placed_groups: usize,
+    ordered_groups: usize,
+    nodes: Vec<Measured>,
     nodes_needed: Need,
 }
 
+/// What a node has reported for the map.
 #[derive(serde::Serialize)]
-struct Owner {
+struct Measured {
     address: String,
+    role: &'static str,
+    is_sequencer: bool,
     groups: u16,
+    leaving_groups: u16,
+    transactions_per_second: u32,
+    load_percent: u16,
     busy_percent: u16,
     cache_percent: u16,
+    /// What its threads lost to stalls in each of the last seconds, newest first, and on average.
+    stalls_ms: [u16; 5],
+    mean_stall_ms: f32,
+}
+
+impl Measured {
+    fn of(address: &str, role: &Role) -> Self {
+        let it = role.workload;
+        Self {
+            address: address.into(),
+            role: match (role.is_spare, role.is_late) {
+                (false, _) => "owner",
+                (true, false) => "spare",
+                (true, true) => "late",
+            },
+            is_sequencer: role.is_sequencer,
+            groups: it.groups,
+            leaving_groups: it.leaving,
+            transactions_per_second: it.rate,
+            load_percent: it.load,
+            busy_percent: it.busy,
+            cache_percent: it.fullness,
+            stalls_ms: it.lateness.last,
+            mean_stall_ms: it.lateness.mean,
+        }
+    }
+
+    fn show(&self) {
+        let Self {
+            address,
+            role,
+            groups,
+            leaving_groups,
+            load_percent,
+            busy_percent,
+            cache_percent,
+            mean_stall_ms,
+            ..
+        } = self;
+        let stalls = self.stalls_ms.map(|it| format!("{it:>4}")).concat();
+        let sequencer = if self.is_sequencer { "  sequencer" } else { "" };
+        println!(
+            "{address:<22} {role:<5} {groups:>6} {leaving_groups:>7} {load_percent:>4}% {busy_percent:>4}% {cache_percent:>4}% \
+             {mean_stall_ms:>7.1} ms {stalls}{sequencer}"
+        );
+    }
 }
 
 impl MapStatus {
     fn of(roles: BTreeMap<String, Role>) -> Option<Self> {
         let newest =
             roles.values().map(|it| it.map.clone()).max_by_key(|map| map.as_ref().map(|it| it.number))?;
-        let nodes_needed = Need::of(roles.values().map(|it| it.workload));
-        let (spares, owners): (Vec<_>, Vec<_>) = roles.into_iter().partition(|(_, role)| role.is_spare);
-        let owner = |(address, Role { workload: it, .. })| Owner {
-            address,
-            groups: it.groups,
-            busy_percent: it.busy.max(it.load),
-            cache_percent: it.fullness,
+        let (layout, reasons) =
+            newest.as_ref().map(|it| (it.layout.clone(), it.reasons.clone())).unwrap_or_default();
+        let those = |are_spare| {
+            roles.iter().filter(|(_, it)| it.is_spare == are_spare).map(|(it, _)| it.clone()).collect()
         };
         Some(Self {
-            number: newest.as_ref().map(|it| it.number),
-            reason: newest.map(|it| it.reason.to_string()),
-            owners: owners.into_iter().map(owner).collect(),
-            spares: spares.into_iter().map(|(address, _)| address).collect(),
-            nodes_needed,
+            number: newest.map(|it| it.number),
+            reason: reasons.values().next_back().cloned(),
+            reasons,
+            owners: those(false),
+            spares: those(true),
+            placed_groups: layout.places.len(),
+            ordered_groups: layout.lock_order.len(),
+            nodes: roles.iter().map(|(address, role)| Measured::of(address, role)).collect(),
+            nodes_needed: Need::of(roles.values().map(|it| it.workload)),
         })
     }
 
     fn show(&self) {
-        match self.number.zip(self.reason.as_ref()) {
-            Some((number, reason)) => {
-                println!("\n{:<22} {:>7} {:>7} {:>7}", "owner", "groups", "busy", "cache");
-                for Owner { address, groups, busy_percent, cache_percent } in &self.owners {
-                    println!("{address:<22} {groups:>7} {busy_percent:>6}% {cache_percent:>6}%");
-                }
-                println!("Map {number} was written because {reason}. Spare nodes: {}.", self.spares.len());
-            }
-            None => println!("\nThere is no map, so every node owns databases."),
+        println!("\n{:<22} role  groups leaving  load  busy cache stalls a s  in the last 5 s", "map");
+        self.nodes.iter().for_each(Measured::show);
+        if self.number.is_none() {
+            println!("There is no map, so every node owns databases.");
+        }
+        for (number, reason) in &self.reasons {
+            println!("Map {number} was written because {reason}.");
         }
         let Need { processors, caches } = self.nodes_needed;
         println!("Nodes needed: {processors} for the load, and {caches} to cache the open databases.");

@@ -66,6 +66,11 @@ fn nodes_are_cut_off() {
 }
 
 #[test]
+fn the_map_changes_and_is_lost() {
+    chaos(9, &["--together", "0.5", "--faults", "stall,lost-map,kill"]);
+}
+
+#[test]
 fn the_bucket_fails() {
     let faults = "slow-tail,conflicts,errors,throttling,lost-replies,late-writes,bucket-outage";
     chaos(4, &["--together", "0.5", "--faults", faults]);

@@ -10,6 +10,7 @@ mod network;
 mod paused;
 mod real;
 mod scheduler;
+mod stalls;
 mod time;
 pub mod units;
 mod usage;
@@ -21,6 +22,7 @@ use futures::{FutureExt, future::BoxFuture};
 pub use lanes::{Lanes, Pushed};
 pub use network::{Access, ConnectError, LONGEST_SILENCE, Network, Outgoing, Stream, Tcp, bind, set_options};
 pub use real::{RealMachine, start_serving};
+pub use stalls::Stalled;
 pub use time::{Instant, LOG_EVERY, POLL_EVERY, REST_AFTER_FAILURE, TICK, WarningLimit};
 use tokio::sync::{SetOnce, oneshot};
 pub use usage::Usage;
@@ -95,6 +97,9 @@ pub trait Machine: Send + Sync + 'static {
     /// What all threads together have been given of the processors. Unlike the busy time, it stands still in a pause.
     fn processor_time(&self) -> Duration {
         Duration::ZERO
+    }
+    fn stalled_time(&self) -> Stalled {
+        Stalled::default()
     }
 }
 
@@ -172,6 +177,10 @@ impl Host {
 
     pub fn processor_time(&self) -> Duration {
         self.machine.processor_time()
+    }
+
+    pub fn stalled_time(&self) -> Stalled {
+        self.machine.stalled_time()
     }
 
     /// A duration between half and one and a half times `mean`, so that nodes do not act in step.

@@ -8,7 +8,7 @@ use std::{
 use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{Instant, Machine, Work, scheduler::Scheduler};
+use crate::{Instant, Machine, Stalled, Work, scheduler::Scheduler, stalls};
 
 static SCHEDULER: OnceLock<Arc<Scheduler>> = OnceLock::new();
 
@@ -61,7 +61,7 @@ impl Machine for RealMachine {
     }
 
     fn thread_time(&self) -> Duration {
-        rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+        stalls::thread_time()
     }
 
     fn processor_time(&self) -> Duration {
@@ -116,5 +116,12 @@ impl Machine for RealMachine {
 
     fn busy_time(&self) -> Duration {
         SCHEDULER.get().map_or(Duration::ZERO, |scheduler| scheduler.busy_time())
+    }
+
+    fn stalled_time(&self) -> Stalled {
+        SCHEDULER.get().map_or(Stalled::default(), |scheduler| Stalled {
+            serving: scheduler.stalls.total(),
+            idle: scheduler.stops.total(),
+        })
     }
 }

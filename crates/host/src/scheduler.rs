@@ -29,7 +29,10 @@ use futures::future::BoxFuture;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::{runtime::Runtime, task::coop::has_budget_remaining};
 
-use crate::{STACK_BYTES, Work};
+use crate::{
+    STACK_BYTES, Work,
+    stalls::{Stalls, Stopwatch},
+};
 
 /// A thread then looks at the sockets. Its tasks share tokio's budget of 128 operations, and use two or three each.
 const TURN: Duration = Duration::from_micros(500);
@@ -67,6 +70,9 @@ thread_local! {
 pub struct Scheduler {
     runtime: Runtime,
     pub threads: usize,
+    /// Of the serving threads, and of the lookout.
+    pub stalls: Stalls,
+    pub stops: Stalls,
     state: Mutex<State>,
 }
 
@@ -83,6 +89,8 @@ struct State {
     /// Wakes the thread that drives, if that has nothing else to do.
     driver: Option<Waker>,
     sleepers: Vec<Arc<Condvar>>,
+    /// When each thread was called that has been woken, and has yet to run.
+    called_at: VecDeque<Instant>,
     /// The time that all threads had spent running at `counted_at`.
     busy: Duration,
     counted_at: Instant,
@@ -108,6 +116,7 @@ impl State {
             is_driven: false,
             driver: None,
             sleepers: Vec::new(),
+            called_at: VecDeque::new(),
             busy: Duration::ZERO,
             counted_at: now,
             period: (Duration::ZERO, now),
@@ -180,10 +189,12 @@ fn wake_thread(mut state: MutexGuard<State>, now: Instant) {
     state.count_time(now);
     if let Some(driver) = state.driver.take() {
         state.running += 1;
+        state.called_at.push_back(now);
         drop(state);
         driver.wake();
     } else if let Some(sleeper) = state.sleepers.pop() {
         state.running += 1;
+        state.called_at.push_back(now);
         drop(state);
         sleeper.notify_one();
     }
@@ -207,8 +218,13 @@ fn nap(state: &mut MutexGuard<State>, alarm: &Arc<Condvar>, rest: Duration) -> b
 impl Scheduler {
     /// Its threads last as long as the process.
     pub fn start(runtime: Runtime, threads: usize, on_start: fn()) -> std::io::Result<Arc<Self>> {
-        let scheduler =
-            Arc::new(Self { runtime, threads, state: Mutex::new(State::new(threads, Instant::now())) });
+        let scheduler = Arc::new(Self {
+            runtime,
+            threads,
+            stalls: Stalls::default(),
+            stops: Stalls::default(),
+            state: Mutex::new(State::new(threads, Instant::now())),
+        });
         for this in std::iter::repeat_n(scheduler.clone(), threads) {
             thread::Builder::new().name("serving".into()).stack_size(STACK_BYTES).spawn(move || {
                 on_start();
@@ -251,11 +267,13 @@ impl Scheduler {
     }
 
     fn serve(&self) {
-        let (mut last, alarm) = (None, Arc::new(Condvar::new()));
+        let (mut last, alarm, mut stopwatch) = (None, Arc::new(Condvar::new()), Stopwatch::new());
         loop {
             IS_RUNNING.set(true);
             last = self.runtime.handle().block_on(async { self.take_turn(last) });
-            let (now, mut state) = (Instant::now(), self.state.lock());
+            let now = Instant::now();
+            self.stalls.note(stopwatch.lap(now));
+            let mut state = self.state.lock();
             last.inspect(|&work| state.serving[work as usize] -= 1);
             let has_work = Work::ALL.into_iter().any(|work| state.waited(work, now).is_some());
             if !has_work {
@@ -266,18 +284,26 @@ impl Scheduler {
             let rest = state.looked_at + state.round - now;
             if has_work {
                 if !state.is_driven && rest.is_zero() {
-                    self.drive(state, true);
+                    drop(self.drive(state, true));
                 }
+                continue;
             } else if state.is_driven || state.running >= state.needed {
                 sleep(&mut state, &alarm);
-            } else if rest.is_zero() || nap(&mut state, &alarm, rest) {
-                self.drive(state, false);
+            } else if rest.is_zero() {
+                state = self.drive(state, false);
+            } else if nap(&mut state, &alarm, rest) {
+                self.stalls.note(now.elapsed().saturating_sub(rest));
+                state = self.drive(state, false);
             }
+            // The latest call, so that one thread that is slow to come is left with the earliest.
+            let called_at = state.called_at.pop_back().expect("only a call ends a rest");
+            drop(state);
+            self.stalls.note(stopwatch.restart() - called_at);
         }
     }
 
     /// Looks at the sockets once if this thread `has_work`, and otherwise until it is woken.
-    fn drive(&self, mut state: MutexGuard<State>, has_work: bool) {
+    fn drive(&self, mut state: MutexGuard<State>, has_work: bool) -> MutexGuard<'_, State> {
         (state.is_driven, state.driver) = (true, (!has_work).then(|| Waker::noop().clone()));
         drop(state);
         if has_work {
@@ -291,6 +317,7 @@ impl Scheduler {
         }
         let (now, mut state) = (Instant::now(), self.state.lock());
         (state.is_driven, state.looked_at) = (false, now);
+        state
     }
 
     /// Returns the kind that it ran last, and still counts as serving, or `None` if nothing was left for it.
@@ -328,8 +355,10 @@ impl Scheduler {
     /// While every running thread is in a long task, or off its processor, nobody would call for help or look at the sockets.
     fn look_out(&self) {
         loop {
+            let due = Instant::now() + LOOK_OUT_EVERY;
             thread::sleep(LOOK_OUT_EVERY);
             let (now, mut state) = (Instant::now(), self.state.lock());
+            self.stops.note(now - due);
             if state.running > 0 && now - state.served_at > LATE {
                 state.needed = state.needed.max(state.running + 1);
                 wake_thread(state, now);
@@ -397,6 +426,22 @@ mod tests {
         scheduler.spawn(Work::Node, Box::pin(sleeper));
         assert!(ends.recv_timeout(PATIENCE).is_ok());
         drop(releases);
+    }
+
+    #[test]
+    fn one_thread_that_is_held_up_is_a_stall_though_the_others_are_prompt() {
+        let (scheduler, (ended, ends)) = (start(4), mpsc::channel());
+        let held_up = async move {
+            thread::sleep(10 * PERIOD);
+            ended.send(()).unwrap();
+        };
+        scheduler.spawn(Work::Writes, Box::pin(held_up));
+        ends.recv_timeout(PATIENCE).unwrap();
+        let began = Instant::now();
+        while scheduler.stalls.total() < 9 * PERIOD {
+            assert!(began.elapsed() < PATIENCE);
+            thread::sleep(PERIOD);
+        }
     }
 
     #[test]

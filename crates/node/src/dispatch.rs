@@ -169,7 +169,10 @@ impl Handler for Incarnation {
             Notice::StandBy(shard, head) => self.standbys.hear(shard, *head),
             Notice::Opened(term) => self.sequencing.hear_of_successor(term),
             Notice::Alive(node) => self.members.hear_stand_in(node),
-            Notice::Workload(node, workload) => self.mapper.hear(node, workload),
+            Notice::Workload(node, report) => self.mapper.hear(node, report),
+            Notice::Leased(lease) => self.shards.groups.expect(*lease),
+            Notice::Succeed(term) => self.sequencing.succeed(term),
+            Notice::Succeeded(term) => self.sequencing.hear_of(term, self.host.now()),
             Notice::MapChanged => {
                 let members = self.members.clone();
                 self.host.duty(async move { members.refresh().await });
@@ -185,7 +188,7 @@ impl Handler for Incarnation {
     fn load(&self) -> Load {
         let millis = |time: Duration| time.as_millis().try_into().unwrap_or(u16::MAX);
         Load {
-            strain: self.placement.strain(),
+            strain: self.meter.strain(),
             takeover_wait: millis(self.bucket.takeover_wait()),
             decision_lag: millis(self.sequencing.sequencer.lag()),
             is_sequencer: self.sequencing.is_sequencer(),

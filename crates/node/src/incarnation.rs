@@ -34,11 +34,12 @@ use crate::{
         message::{Notice, Request},
         peers::Peers,
         server::Server,
+        workload::Report,
     },
     shard::{
         backpressure::Backpressure, capture::Capture, claims::Groups, closing::Closer, expiry::Expirer,
-        filing::Filer, handover::Handovers, heir::Heir, locker::Locker, notifier::Notifier, open::Shards,
-        pins::Pins, placement::Placement, purge::Purger, run::Runner, snapshots::Snapshotter,
+        filing::Filer, handover::Handovers, heir::Heir, locker::Locker, meter::Meter, notifier::Notifier,
+        open::Shards, pins::Pins, placement::Placement, purge::Purger, run::Runner, snapshots::Snapshotter,
         standby::Standbys, unowned::UnownedGroups, uploads::Uploads, write::Writer,
     },
     shared::{Context, Shared},
@@ -88,6 +89,7 @@ pub struct Incarnation {
     pub heir: Arc<Heir>,
     pub standbys: Arc<Standbys>,
     pub mapper: Arc<Mapper>,
+    pub meter: Arc<Meter>,
     pub placement: Arc<Placement>,
     pub sequencing: Arc<Sequencing>,
     /// The writes to each shard, with when they came.
@@ -182,7 +184,8 @@ impl Incarnation {
         let handovers =
             Handovers::new(cx, &health, &prover, &peers, &router, &snapshotter, &shards, &notifier);
         let mapper = Mapper::new(cx, &peers);
-        let placement = Placement::new(cx, &health, &peers, &court, &mapper, handovers, &shards);
+        let meter = Meter::new(cx, &shards);
+        let placement = Placement::new(cx, &health, &peers, &court, &meter, handovers, &shards);
         let participant =
             Participant::new(cx, &health, &peers, &pins, &runner, &locker, &backpressure, &writer);
         let coordinator = Coordinator::new(cx, &health, &peers, &router, &sequencing);
@@ -237,6 +240,7 @@ impl Incarnation {
             backpressure,
             shards,
             mapper,
+            meter,
             placement,
             sequencing,
             local,
@@ -278,6 +282,7 @@ impl Incarnation {
         host.duty(self.clone().tick());
         host.duty(self.clone().balance_memory());
         host.duty(self.pins.clone().end_unclaimed(self.peers.clone()));
+        host.duty(self.clone().keep_reporting());
         host.duty(self.mapper.clone().keep_mapping());
         host.duty(self.placement.clone().balance());
         host.duty(self.placement.clone().flee_slow_log());
@@ -315,13 +320,20 @@ impl Incarnation {
         self.court.watchdog.watch().await
     }
 
+    async fn keep_reporting(self: Arc<Self>) {
+        loop {
+            let (workload, groups) = self.meter.measure().await;
+            self.mapper.report(Report { workload, groups, term: self.sequencing.own_term() });
+        }
+    }
+
     /// Passes each change of membership on to the parts that act on it.
     async fn follow_roster(self: Arc<Self>) {
         let (mut before, joined_at) = (self.members.roster(), self.host.now());
         loop {
             let roster = self.members.roster();
             roster.live.keys().for_each(|&node| self.peers.dial(node));
-            if roster.changed_at != before.changed_at {
+            if roster.homes_changed_at != before.homes_changed_at {
                 self.placement.tell_new_homes(&before, &roster);
                 if self.host.now() - joined_at > bucket::LONGEST_WAIT {
                     self.router.crowd.follow(&before, &roster, self.host.now());

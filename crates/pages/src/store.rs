@@ -240,6 +240,10 @@ impl PageStore {
         self.full_capacity.max(disk_bytes) / PAGE_FOOTPRINT as u64
     }
 
+    pub fn pages_in_memory_at_most(&self) -> u64 {
+        self.full_capacity / PAGE_FOOTPRINT as u64
+    }
+
     pub fn stats(&self) -> CacheStats {
         let disk_bytes = self.disk.as_ref().map_or(0, |disk| disk.used_bytes());
         CacheStats { memory_bytes: self.memory.weight(), disk_bytes, ..*self.totals.lock() }

@@ -42,7 +42,7 @@ pub use commit::{
     Sequencers, VOTE_TIME, dependency,
 };
 pub use membership::{
-    Beat, LEASE_TERM, Location, MapReason, Member, Members, OwnerMap, Roster, StoredMaps, upgrade,
+    Beat, LEASE_TERM, Layout, Location, Member, Members, OwnerMap, Roster, StoredMaps, upgrade,
 };
 pub use names::{
     Decision, Epoch, GroupId, IncarnationId, NodeId, Position, ShardId, SnapshotId, Term, Timestamp, TxnId,

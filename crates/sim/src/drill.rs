@@ -30,6 +30,8 @@ enum Fault {
     CutFromBucket,
     /// It runs for a tenth of the time
     Limp,
+    /// It stops for 200 ms in every second
+    Stall,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -83,6 +85,7 @@ impl Drill {
             Fault::Pause => cluster.pause(node),
             Fault::CutFromPeers => {}
             Fault::CutFromBucket => cluster.bucket.set_reachable(node, false),
+            Fault::Stall => stutter(cluster, node, [millis(200), millis(800)], lasts).await,
             Fault::Limp => stutter(cluster, node, [millis(180), millis(20)], lasts).await,
         }
     }
@@ -118,7 +121,7 @@ impl Toll {
     }
 }
 
-fn percentile(waits: &[Duration], percent: usize) -> Duration {
+pub fn percentile(waits: &[Duration], percent: usize) -> Duration {
     let mut waits = waits.to_vec();
     waits.sort_unstable();
     waits.get(waits.len() * percent / 100).copied().unwrap_or_default()

@@ -64,7 +64,9 @@ struct Tenant {
     clock: Clock,
     wall_offset: i64,
     uptime_offset: Duration,
-    paused: bool,
+    paused_at: Option<Duration>,
+    /// Its pauses together.
+    stalled: Duration,
     /// Added to the time that a long statement takes.
     long_work: Duration,
     /// How long it has been [kept busy](Process::toil).
@@ -98,7 +100,7 @@ impl State {
     }
 
     fn next_timer(&self) -> Option<Duration> {
-        let running = self.living.values().filter(|tenant| !tenant.paused);
+        let running = self.living.values().filter(|tenant| tenant.paused_at.is_none());
         running.filter_map(|tenant| tenant.clock.reaches(tenant.timers.first_key_value()?.0.0)).min()
     }
 
@@ -113,7 +115,7 @@ impl State {
         if self.now < self.timers_sleep_until {
             return;
         }
-        for tenant in self.living.values_mut().filter(|tenant| !tenant.paused) {
+        for tenant in self.living.values_mut().filter(|tenant| tenant.paused_at.is_none()) {
             let reading = tenant.clock.read(self.now);
             while let Some(due) = tenant.timers.first_entry().filter(|first| first.key().0 <= reading) {
                 due.remove().wake();
@@ -158,7 +160,8 @@ impl Executor {
                 clock,
                 wall_offset,
                 uptime_offset: Duration::ZERO,
-                paused: false,
+                paused_at: None,
+                stalled: Duration::ZERO,
                 toiled: Duration::ZERO,
                 long_work,
                 dies_of_long_work,
@@ -258,7 +261,7 @@ impl Executor {
             let chosen = self.dice.within(0..ready.len());
             let handle = ready.swap_remove(chosen);
             match state.living.get_mut(&handle.process) {
-                Some(tenant) if tenant.paused => tenant.parked.push(handle),
+                Some(tenant) if tenant.paused_at.is_some() => tenant.parked.push(handle),
                 Some(tenant) => {
                     handle.queued.store(false, Relaxed);
                     POLLING.set((state.now, tenant.node));
@@ -314,7 +317,7 @@ impl Process {
     }
 
     pub fn is_running(&self) -> bool {
-        self.executor.with(self.id, |tenant, _| !tenant.paused) == Some(true)
+        self.executor.with(self.id, |tenant, _| tenant.paused_at.is_none()) == Some(true)
     }
 
     /// A pause can begin in the middle of a poll. Whatever leaves the process waits here first.
@@ -331,12 +334,12 @@ impl Process {
     }
 
     pub fn pause(&self) {
-        self.executor.with(self.id, |tenant, _| tenant.paused = true);
+        self.executor.with(self.id, |tenant, now| _ = tenant.paused_at.get_or_insert(now));
     }
 
     pub fn resume(&self) {
-        self.executor.retime(self.id, |tenant, _| {
-            tenant.paused = false;
+        self.executor.retime(self.id, |tenant, now| {
+            tenant.stalled += now - tenant.paused_at.take().unwrap_or(now);
             self.executor.ready.lock().append(&mut tenant.parked);
         });
     }
@@ -345,7 +348,10 @@ impl Process {
     pub async fn toil(&self, time: Duration) {
         self.pause();
         self.executor.world().sleep(time).await;
-        self.executor.with(self.id, |tenant, _| tenant.toiled += time);
+        self.executor.with(self.id, |tenant, _| {
+            tenant.toiled += time;
+            tenant.paused_at = None;
+        });
         self.resume();
     }
 
@@ -436,6 +442,11 @@ impl Machine for Process {
 
     fn processor_time(&self) -> Duration {
         self.executor.with(self.id, |tenant, _| tenant.toiled).unwrap_or_default()
+    }
+
+    fn stalled_time(&self) -> host::Stalled {
+        let idle = self.executor.with(self.id, |tenant, _| tenant.stalled).unwrap_or_default();
+        host::Stalled { idle, ..Default::default() }
     }
 
     fn random(&self) -> u64 {

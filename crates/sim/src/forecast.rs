@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 
 use crate::{
     Census, Cluster, Executor, Setup, Verb,
-    drill::{Drill, Toll},
+    drill::{Drill, Toll, percentile},
     millis, secs,
     stories::watched_trio,
 };
@@ -76,6 +76,10 @@ pub struct Figures {
     toll: Option<Toll>,
     /// Empty unless the nodes were restarted.
     commits_by_second: Vec<usize>,
+    /// Of all kinds, by the second in which they were due.
+    p99_by_second: Vec<Duration>,
+    /// Why the last few maps were written.
+    maps: Vec<String>,
     requests: Census,
     uploaded_bytes: usize,
     time: Duration,
@@ -87,6 +91,10 @@ impl Figures {
         self.waits
             .each_ref()
             .map(|it| it.get((it.len() as f64 * share) as usize).copied().unwrap_or_default())
+    }
+
+    pub fn p99_by_second(&self) -> &[Duration] {
+        &self.p99_by_second
     }
 
     /// After a fault: of the victim's databases, and of the others.
@@ -118,6 +126,9 @@ impl fmt::Display for Figures {
             self.refused, self.aborted
         )?;
         self.toll.iter().try_for_each(|toll| writeln!(f, "{toll}"))?;
+        let p99s = Vec::from_iter(self.p99_by_second.iter().map(Duration::as_millis));
+        writeln!(f, "The p99 over all kinds in each second: {p99s:?}")?;
+        self.maps.iter().try_for_each(|reason| writeln!(f, "A map was written because {reason}"))?;
         if !self.commits_by_second.is_empty() {
             let longest = self.waits.iter().flatten().max().copied().unwrap_or_default();
             writeln!(
@@ -173,9 +184,13 @@ impl Forecast {
             (due < from + time).then_some((Ok(due), due))
         });
         let commits = &RefCell::new(vec![0; if self.restart { self.seconds as usize } else { 0 }]);
+        let by_second = &RefCell::new(vec![Vec::new(); self.seconds as usize]);
         let load = arrivals.try_for_each_concurrent(None, async |due| {
             let Some(kind) = clients.transact(due, self.only_payments).await? else { return Ok(()) };
-            waits.borrow_mut()[kind].extend((due >= from).then(|| world.now() - due));
+            if due >= from {
+                waits.borrow_mut()[kind].push(world.now() - due);
+                by_second.borrow_mut()[(due - from).as_secs() as usize].push(world.now() - due);
+            }
             if let Some(count) = commits.borrow_mut().get_mut((world.now() - from).as_secs() as usize) {
                 *count += usize::from(world.now() > from);
             }
@@ -202,9 +217,12 @@ impl Forecast {
         let (mut waits, mut requests) = (waits.take(), after.0);
         waits.iter_mut().for_each(|waits| waits.sort_unstable());
         requests.iter_mut().for_each(|(kind, count)| *count -= before.0.get(kind).unwrap_or(&0));
+        let map = cluster.machines().find_map(|node| cluster.role(node)?.map);
         Ok(Figures {
             waits,
             commits_by_second: commits.take(),
+            p99_by_second: by_second.take().iter().map(|waits| percentile(waits, 99)).collect(),
+            maps: map.iter().flat_map(|it| it.reasons.values().cloned()).collect(),
             refused: after.2 - before.2,
             aborted: cluster.cascaded_aborts(),
             toll: clients.toll.take(),

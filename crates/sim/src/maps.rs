@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bucket::envelope;
-use protocol::{MapReason, NodeId, OwnerMap, keys};
+use lab::history::database_name;
+use protocol::{Layout, NodeId, OwnerMap, ShardId, keys};
 
 use crate::Cluster;
 
@@ -29,12 +30,23 @@ impl Cluster {
         self.bucket.keys(keys::NODES).iter().filter_map(|key| keys::map_number(key)).collect()
     }
 
-    /// It names some of the nodes, or none, and sometimes one that has never run.
+    /// It names some of the nodes, or none, and sometimes one that has never run. Its places and its order are at random.
     fn plant_map(&self, number: u64) {
-        let ids = self.machines().filter_map(|node| NodeId::parse(&self.status(node)?.id));
-        let stranger = self.dice.chance(0.3).then(|| NodeId(self.dice.bits()));
-        let owners = ids.filter(|_| self.dice.chance(0.5)).chain(stranger).collect();
-        let map = OwnerMap { number, owners, reason: MapReason::First };
+        let dice = &self.dice;
+        let mut ids =
+            Vec::from_iter(self.machines().filter_map(|node| NodeId::parse(&self.status(node)?.id)));
+        ids.extend((ids.is_empty() || dice.chance(0.3)).then(|| NodeId(dice.bits())));
+        let nodes = |share| ids.iter().copied().filter(|_| dice.chance(share)).collect();
+        let groups = || {
+            self.databases().filter(|_| dice.chance(0.5)).map(|it| ShardId(database_name(it).into()).group())
+        };
+        let layout = Layout {
+            owners: dice.chance(0.8).then(|| nodes(0.5)),
+            late: nodes(0.2),
+            places: groups().map(|group| (group, dice.pick(&ids))).collect(),
+            lock_order: groups().map(|group| (group, dice.bits() as u8 % 64)).collect(),
+        };
+        let map = OwnerMap { number, layout, reasons: Default::default() };
         tracing::info!(?map, "planted");
         self.bucket.replace(&keys::map(number), envelope::wrap(&map));
     }

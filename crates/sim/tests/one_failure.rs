@@ -32,6 +32,18 @@ fn a_limping_node_does_not_fill_the_pool() {
     assert!(others < Duration::from_secs(1), "the others waited {others:?}");
 }
 
+#[test]
+fn the_others_are_prompt_again_within_ten_seconds_of_a_node_beginning_to_stall() {
+    for flags in ["", " --sequencer"] {
+        let usual = "forecast --nodes 8 --rate 2000 --merchants 2000 --seconds 12 --fault stall".to_owned();
+        let figures = Forecast::parse_from((usual + flags).split(' ')).run().unwrap();
+        assert!(
+            figures.p99_by_second()[9..].iter().all(|&p99| p99 < Duration::from_millis(200)),
+            "{figures}"
+        );
+    }
+}
+
 /// Goes astray if a read is still sent to an owner that has had three turns of 20 ms.
 async fn read_from_a_starved_owner(cluster: &Cluster) -> Result<(), Halt> {
     let (millis, read) = (Duration::from_millis, "SELECT 1 FROM lists LIMIT 1");

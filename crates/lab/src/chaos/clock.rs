@@ -142,6 +142,10 @@ impl Machine for FaultyClock {
         self.dial.real.busy_time()
     }
 
+    fn stalled_time(&self) -> host::Stalled {
+        self.dial.real.stalled_time()
+    }
+
     fn processor_time(&self) -> Duration {
         self.dial.real.processor_time()
     }

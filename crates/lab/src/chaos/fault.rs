@@ -2,6 +2,7 @@
 
 use std::{fmt, time::Duration};
 
+use bucket::Store;
 use clap::ValueEnum;
 use rand::{
     Rng,
@@ -68,8 +69,13 @@ pub enum Fault {
     BucketOutage,
     /// The bucket is cut in turn to a tenth of the bandwidth in use, 150 requests a second, and few connections
     BucketSqueeze,
+    /// A node stops for 200 ms in every second, so that the map takes its databases away
+    Stall,
+    /// The same, and meanwhile the map is damaged, and the next one lost
+    LostMap,
 }
 
+const MAPS: &str = "nodes/map-";
 const BUCKET_OUTAGE: Duration = Duration::from_secs(60);
 
 impl Fault {
@@ -193,6 +199,11 @@ impl Fault {
             Self::LostReplies => afflict(rig, None, Faults { lost_reply: 0.2, ..healthy }, short).await,
             Self::LateWrites => afflict(rig, None, Faults { late_write: 0.1, ..healthy }, 2 * short).await,
             Self::BucketSqueeze => squeeze(rig, random, [long, short, short]).await,
+            Self::Stall => {
+                stall(rig, victim, 2 * short).await;
+                Ok(())
+            }
+            Self::LostMap => tokio::join!(spoil_maps(rig, short), stall(rig, victim, 2 * short)).0,
             Self::BucketOutage => {
                 // Node by node, so that the end of a fault that all suffer does not end this one.
                 let from = rig.workload.now();
@@ -203,6 +214,31 @@ impl Fault {
             }
         }
     }
+}
+
+async fn stall(rig: &Rig, victim: usize, length: Duration) {
+    for _ in 0..length.as_secs() {
+        rig.cluster.node(victim).pause().await;
+        sleep(Duration::from_millis(200)).await;
+        rig.cluster.node(victim).resume();
+        sleep(Duration::from_millis(800)).await;
+    }
+}
+
+/// A request of ours that another fault spoils is not repeated.
+async fn spoil_maps(rig: &Rig, pause: Duration) -> anyhow::Result<()> {
+    let store = rig.cluster.store()?;
+    let maps =
+        async || Vec::from_iter(store.list(MAPS, None, 1000).await.into_iter().flatten().map(|it| it.key));
+    sleep(pause * 2 / 3).await;
+    let newest = maps().await.pop().unwrap_or_else(|| format!("{MAPS}{:012}", 1));
+    let _ = store.put(&newest, "damaged".into()).await;
+    sleep(pause * 2 / 3).await;
+    let lost = maps().await;
+    if !lost.is_empty() {
+        let _ = store.delete(lost).await;
+    }
+    Ok(())
 }
 
 async fn cut(rig: &Rig, directions: &[Direction], length: Duration) -> anyhow::Result<()> {

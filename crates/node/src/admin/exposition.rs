@@ -36,7 +36,7 @@ impl Incarnation {
             flow.limits.iter().map(|&(limit, _)| (limit.name(), u64::from(flow.binding == Some(limit))));
         let troubles =
             [("resent", requests.resent), ("throttled", requests.throttled), ("failed", requests.failed)];
-        let need = self.mapper.need();
+        let (need, role) = (self.mapper.need(), self.mapper.role());
         let memory = [
             ("cache", cache.memory_bytes),
             ("changes", status.dirty_bytes as u64),
@@ -62,7 +62,9 @@ impl Incarnation {
                 => ConstGauge::new(u32::from(self.trouble().is_none()));
             live_nodes, "Nodes that this one takes to be alive" => ConstGauge::new(status.live_nodes);
             spare, "Whether the map leaves this node to serve clients and stand by"
-                => ConstGauge::new(u32::from(self.mapper.role().is_spare));
+                => ConstGauge::new(u32::from(role.is_spare));
+            stalled_ratio, "The share of their working time for which its threads have lately been kept from running"
+                => ConstGauge::new(f64::from(role.workload.lateness.mean) / 1000.0);
             nodes_needed, "How many nodes the load needs. One node says so, and the others say 0"
                 => gauges("for", [("processors", need.processors as u64), ("caches", need.caches as u64)]);
             databases, "Databases that this node owns and has open" => ConstGauge::new(status.shards);

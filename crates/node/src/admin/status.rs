@@ -51,7 +51,7 @@ impl Incarnation {
             uptime_seconds: (now - self.shared.started_at).as_secs(),
             fences: self.shared.metrics.all_fences.get(),
             live_nodes: self.members.roster().live.len(),
-            transactions_per_second: self.placement.load(),
+            transactions_per_second: self.meter.rate(),
             log_lag_ms: self.log.lag().as_millis() as u64,
             dirty_bytes: self.snapshotter.backlog.dirty_bytes(),
             history_bytes,

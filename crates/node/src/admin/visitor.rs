@@ -13,7 +13,6 @@ use tokio::io::{ReadHalf, WriteHalf};
 use values::SqlError;
 
 use crate::{
-    cluster::mapper::MAPPED_FORMAT,
     rpc::{
         channel::{Frame, Inbox, Outbox},
         link::HANG_UP_AFTER,
@@ -62,7 +61,7 @@ impl Visitor {
 
     /// The part in the map of each node that answers, by its address. There is none before an upgrade is finished.
     pub async fn roles(&self) -> BTreeMap<String, Role> {
-        if bucket::format::active() < MAPPED_FORMAT {
+        if !crate::rpc::workload::has_maps() {
             return BTreeMap::new();
         }
         let ask = async |node: Node| match self

@@ -6,24 +6,24 @@ use std::{
     time::Duration,
 };
 
-use bucket::{Bucket, Class, LONGEST_WAIT, format};
+use bucket::{Bucket, Class, LONGEST_WAIT};
 use host::{Host, Instant};
 use parking_lot::Mutex;
-use protocol::{IncarnationId, MapReason, Members, NodeId, OwnerMap, Roster, StoredMaps};
+use protocol::{IncarnationId, Layout, Members, OwnerMap, Roster, StoredMaps};
 use tokio::sync::Notify;
 
-use super::planner::{Candidate, Need, Rules, Survey, Trend, plan};
+use super::planner::{Candidate, Need, Plan, Reason, Rules, Survey, Trend, plan};
 use crate::{
     rpc::{
         message::Notice,
         peers::Peers,
-        workload::{Role, Workload},
+        workload::{Report, Role, has_maps},
     },
     shared::Context,
 };
 
-/// Maps and the messages about them begin with this format.
-pub const MAPPED_FORMAT: u8 = 14;
+/// A map keeps the reasons for so many.
+const REASONS: usize = 12;
 /// A node reports at least every other second.
 const REPORT_LASTS: Duration = Duration::from_secs(3);
 
@@ -35,7 +35,7 @@ pub struct Mapper {
     peers: Arc<Peers>,
     rules: Rules,
     /// Ours, and while we are first in line the others'.
-    reports: Mutex<BTreeMap<IncarnationId, (Instant, Workload)>>,
+    reports: Mutex<BTreeMap<IncarnationId, (Instant, Arc<Report>)>>,
     has_reported: Notify,
 }
 
@@ -50,7 +50,7 @@ impl Mapper {
             peers: peers.clone(),
             rules: Rules {
                 first_owners: tuning.first_owners,
-                quiet_for: tuning.shed_owners_after.as_secs() as u32,
+                calm_for: tuning.shed_owners_after.as_secs() as u32,
             },
             reports: Mutex::default(),
             has_reported: Notify::new(),
@@ -58,38 +58,41 @@ impl Mapper {
     }
 
     /// Called each second, which is also the pace of the planner.
-    pub fn report(&self, workload: Workload) {
-        let now = self.host.now();
+    pub fn report(&self, report: Report) {
+        let (now, report) = (self.host.now(), Arc::new(report));
         self.reports.lock().retain(|_, (heard_at, _)| now - *heard_at < REPORT_LASTS);
-        self.hear(self.me, workload);
-        if format::active() < MAPPED_FORMAT {
+        self.hear(self.me, report.clone());
+        if !has_maps() {
             return;
         }
         if let Some(writer) = self.members.roster().first_in_line(|_| true).filter(|&it| it != self.me) {
-            self.peers.tell(writer, Notice::Workload(self.me, workload));
+            self.peers.tell(writer, Notice::Workload(self.me, report));
         }
         self.has_reported.notify_one();
     }
 
-    pub fn hear(&self, node: IncarnationId, workload: Workload) {
-        self.reports.lock().insert(node, (self.host.now(), workload));
+    pub fn hear(&self, node: IncarnationId, report: Arc<Report>) {
+        self.reports.lock().insert(node, (self.host.now(), report));
     }
 
     pub fn role(&self) -> Role {
-        let (roster, workload) = (self.members.roster(), self.reports.lock().get(&self.me).map(|it| it.1));
+        let roster = self.members.roster();
+        let report = self.reports.lock().get(&self.me).map(|(_, report)| report.clone()).unwrap_or_default();
         Role {
             is_spare: roster.is_spare(self.me),
-            workload: workload.unwrap_or_default(),
+            is_late: roster.is_late(self.me),
+            is_sequencer: report.term.is_some(),
+            workload: report.workload,
             map: roster.map.clone(),
         }
     }
 
     /// Zero unless we hear every node's reports.
     pub fn need(&self) -> Need {
-        if format::active() < MAPPED_FORMAT || !self.is_writer(&self.members.roster()) {
+        if !has_maps() || !self.is_writer(&self.members.roster()) {
             return Need::default();
         }
-        Need::of(self.reports.lock().values().map(|&(_, workload)| workload))
+        Need::of(self.reports.lock().values().map(|(_, report)| report.workload))
     }
 
     fn is_writer(&self, roster: &Roster) -> bool {
@@ -97,7 +100,7 @@ impl Mapper {
     }
 
     pub async fn keep_mapping(self: Arc<Self>) {
-        let (mut trend, mut number) = (Trend::default(), 0);
+        let mut trend = Trend::default();
         loop {
             self.has_reported.notified().await;
             let roster = self.members.roster();
@@ -106,43 +109,52 @@ impl Mapper {
                 continue;
             }
             let Some(stored) = self.members.maps.stored() else { continue };
-            // What was measured under another map says nothing of this one.
-            if std::mem::replace(&mut number, stored.next_number) != stored.next_number {
-                trend = Trend::default();
-            }
-            if let Some((owners, reason)) = self.decide(&roster, &stored, &mut trend) {
-                tracing::info!(number, owners = owners.len(), %reason, "writing a map");
-                self.members.maps.store(&OwnerMap { number, owners, reason }).await;
-                self.peers.tell_all(&Notice::MapChanged);
-                self.members.refresh().await;
+            if let Some(plan) = self.decide(&roster, &stored, &mut trend) {
+                trend.note(&plan);
+                self.write(&roster, &stored, plan).await;
             } else if !stored.outdated.is_empty() {
                 self.host.timeout(LONGEST_WAIT, self.bucket.delete(stored.outdated)).await;
             }
         }
     }
 
-    fn decide(
-        &self,
-        roster: &Roster,
-        stored: &StoredMaps,
-        trend: &mut Trend,
-    ) -> Option<(BTreeSet<NodeId>, MapReason)> {
+    fn decide(&self, roster: &Roster, stored: &StoredMaps, trend: &mut Trend) -> Option<Plan> {
+        let layout = stored.last.as_ref().map(|map| map.layout.clone());
         let (mut nodes, mut owners, reports) =
             (BTreeMap::new(), BTreeSet::new(), self.reports.lock().clone());
         for (&node, member) in roster.live.iter().filter(|(_, member)| !member.cordoned) {
-            let machine = member.address.rsplit_once(':').map_or(&*member.address, |(host, _)| host).into();
-            let workload = reports.get(&node).map(|&(_, workload)| workload);
-            nodes.insert(member.node, Candidate { id: member.node, machine, workload });
+            let report = reports.get(&node).map(|(_, report)| report.clone());
+            nodes.insert(member.node, Candidate { id: member.node, address: member.address.clone(), report });
             if !roster.is_spare(node) {
                 owners.insert(member.node);
             }
         }
-        let named = stored.last.as_ref().map(|map| &map.owners);
         if stored.needs_restoring {
-            return Some((named.cloned().unwrap_or(owners), MapReason::Restored));
+            let layout = layout.unwrap_or(Layout { owners: Some(owners), ..Layout::default() });
+            return Some(Plan { layout, reason: Reason::Restored, sequencer: None });
         }
-        let survey = Survey { nodes: &Vec::from_iter(nodes.into_values()), named, owners: &owners };
-        *trend = trend.after(survey);
+        let nodes = Vec::from_iter(nodes.into_values());
+        let survey = Survey { nodes: &nodes, layout: &layout.unwrap_or_default(), owners: &owners };
+        trend.observe(survey);
         plan(survey, trend, self.rules)
+    }
+
+    async fn write(&self, roster: &Roster, stored: &StoredMaps, Plan { layout, reason, sequencer }: Plan) {
+        let sequencer = roster.live.iter().find(|(_, member)| Some(member.node) == sequencer);
+        let term = self.reports.lock().values().filter_map(|(_, report)| report.term).max();
+        let mut reason = reason.to_string();
+        if let Some(((&node, member), term)) = sequencer.zip(term) {
+            reason += &format!(", and {} became the sequencer", member.address);
+            self.peers.tell(node, Notice::Succeed(term));
+        }
+        let (number, owners) =
+            (stored.next_number, roster.live.values().filter(|it| layout.names(it.node)).count());
+        tracing::info!(number, owners, late = layout.late.len(), placed = layout.places.len(), %reason, "writing a map");
+        let earlier =
+            stored.last.iter().flat_map(|map| map.reasons.clone().into_iter().rev().take(REASONS - 1));
+        let reasons = earlier.chain([(number, reason)]).collect();
+        self.members.maps.store(&OwnerMap { number, layout, reasons }).await;
+        self.peers.tell_all(&Notice::MapChanged);
+        self.members.refresh().await;
     }
 }

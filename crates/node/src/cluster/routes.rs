@@ -21,6 +21,7 @@ use crate::{
         link::HANG_UP_AFTER,
         message::{Notice, Reply, Request, Response, Survey, Task},
         peers::{CallError, Peers},
+        place::Rank,
         plan::Heat,
         refusal::{Cause, Refusal},
     },
@@ -162,6 +163,20 @@ impl Router {
 
     pub fn heat(&self, shard: &ShardId) -> Heat {
         self.heats.read().get(shard).copied().unwrap_or_default()
+    }
+
+    /// Where a shard comes in the order of locks.
+    pub fn rank(&self, shard: &ShardId) -> Rank {
+        match self.heat(shard) {
+            Heat(0) => Rank::of(Heat(0)),
+            heat => {
+                let roster = self.members.roster();
+                Rank::mapped(
+                    heat,
+                    roster.map.as_ref().and_then(|it| it.layout.lock_order.get(&shard.group()).copied()),
+                )
+            }
+        }
     }
 
     pub fn route(&self, shard: &ShardId) -> Route {

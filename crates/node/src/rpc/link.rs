@@ -77,7 +77,6 @@ struct State {
     quiet_calls: usize,
     /// The last call that was a step of a commit across shards. It counts as several.
     pressing_call: u64,
-    is_load_wanted: bool,
     /// When we sent the ping that it has yet to answer.
     pinged_at: Option<Instant>,
     /// Since when it has owed us a sign of life.
@@ -120,7 +119,6 @@ impl Link {
             was_heard: false,
             quiet_calls: 0,
             pressing_call: 0,
-            is_load_wanted: false,
             pinged_at: None,
             awaited_since: Some(now),
             round_trip: HANG_UP_AFTER,
@@ -170,10 +168,6 @@ impl Link {
 
     pub fn load(&self) -> Load {
         self.state.lock().load
-    }
-
-    pub fn ask_for_load(&self) {
-        self.state.lock().is_load_wanted = true;
     }
 
     pub fn is_connected(&self) -> bool {
@@ -307,7 +301,7 @@ impl Link {
         if state.silent_for(now) > HANG_UP_AFTER {
             state.round_trip = HANG_UP_AFTER;
             self.hang_up();
-        } else if (mem::take(&mut state.is_load_wanted) || is_due) && state.pinged_at.is_none() {
+        } else if is_due && state.pinged_at.is_none() {
             connection.outbox.send(&Frame::Ping);
             (state.pinged_at, state.awaited_since) = (Some(now), Some(now));
         }

@@ -20,7 +20,7 @@ use super::{
     refusal::Refusal,
     status::NodeStatus,
     testimony::{Symptom, Testimony},
-    workload::{Role, Workload},
+    workload::{Report, Role},
 };
 use crate::proof::{Counts, Proven};
 
@@ -370,9 +370,15 @@ pub enum Notice {
     /// The bucket refuses this node's heartbeats, but has just taken a write to its log. From format 13.
     Alive(IncarnationId),
     /// For the writer of the map. From format 14.
-    Workload(IncarnationId, Workload),
+    Workload(IncarnationId, Arc<Report>),
     /// A hint to list the maps. From format 14.
     MapChanged,
+    /// The writer of the map asks for a term to follow this one, whose sequencer keeps stalling. From format 14.
+    Succeed(Term),
+    /// The term that was begun for that reason. From format 14.
+    Succeeded(Term),
+    /// The lease that a handover has just stored for us. From format 14.
+    Leased(Box<protocol::Directory>),
 }
 
 /// Whether a shard holds a database. If two of these are equal, it did not change between them.

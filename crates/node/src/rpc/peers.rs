@@ -189,11 +189,6 @@ impl Peers {
         self.links.read().get(&node).map(|link| link.load()).unwrap_or_default()
     }
 
-    /// A peer says how busy it is only when it is pinged, and most seldom are.
-    pub fn ask_for_loads(&self) {
-        self.links.read().values().for_each(|link| link.ask_for_load());
-    }
-
     /// For how long our peers' takeovers are queueing for the bucket, on average.
     pub fn takeover_wait(&self, now: Instant) -> Duration {
         let links = self.links.read();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::plan::Heat;
+use super::{plan::Heat, workload::has_maps};
 
 /// How long a transaction waits for its turn, its shards, locks and threads, in all, before its client hears 40001.
 pub const LOCK_PATIENCE: Duration = Duration::from_secs(4);
@@ -12,12 +12,18 @@ pub const LOCK_PATIENCE: Duration = Duration::from_secs(4);
 /// since most such work is over by then.
 pub const GRACE: Duration = Duration::from_millis(30);
 
+/// Once there are maps, each heat has so many ranks, so that a map can put the locks of one heat in order.
+pub const RANKS_IN_A_HEAT: u8 = 16;
+/// Heat is sticky, so a lock may be busier than one of the next heat. Their ranks overlap by so many.
+const OVERLAP: u8 = 5;
+const HOTTEST: u8 = 14;
+
 /// What a lock's holder tells those who wait for it while they hold other locks.
 ///
 /// Locks are ordered by rank and then by their shard's name. A transaction waits only for a lock that is held at
 /// a higher place in that order than any that it holds itself, and otherwise soon gives up. Every chain of waits
-/// therefore climbs, and none can close into a deadlock. That is so even when coordinators disagree about heat,
-/// because the rank is the one that the holder believed in.
+/// therefore climbs, and none can close into a deadlock. That is so even when coordinators disagree about heat
+/// or follow different maps, because the rank is the one that the holder believed in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Rank(pub u8);
 
@@ -27,8 +33,23 @@ impl Rank {
     /// The holder will wait for no other lock, so anyone may wait for it.
     pub const LAST: Self = Self(u8::MAX);
 
+    /// The least that a lock of this heat has, by any map.
     pub fn of(heat: Heat) -> Self {
-        Self(heat.0.saturating_add(1))
+        Self::mapped(heat, Some(0))
+    }
+
+    /// A map orders the locks whose heats are the same, or next to each other. It cannot overrule more than that, so one
+    /// that is out of date does no harm when a quiet database suddenly becomes the busiest.
+    pub fn mapped(heat: Heat, in_map: Option<u8>) -> Self {
+        if !has_maps() || heat == Heat(0) {
+            return Self(heat.0.saturating_add(1));
+        }
+        let least = heat.0.min(HOTTEST) * RANKS_IN_A_HEAT;
+        Self(
+            in_map
+                .unwrap_or(least + RANKS_IN_A_HEAT / 2)
+                .clamp(least - OVERLAP, least + RANKS_IN_A_HEAT + OVERLAP),
+        )
     }
 
     /// The least rank that puts another shard after one that is held at this rank.
@@ -87,4 +108,23 @@ pub struct Place {
     pub rank: Rank,
     /// Whether the part has lost its race, and so may run at length.
     pub leads: bool,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_map_orders_only_locks_that_are_about_as_busy() {
+        let rank = |heat, in_map| Rank::mapped(Heat(heat), in_map);
+        assert!(rank(6, Some(99)) < rank(6, None) && rank(6, None) < rank(6, Some(110)));
+        assert!(rank(7, Some(110)) < rank(6, Some(113)), "heat is sticky");
+        for heat in 0..HOTTEST - 1 {
+            assert!(
+                rank(heat, Some(u8::MAX)) < rank(heat + 2, Some(0))
+                    && rank(heat, None) < Rank::of(Heat(heat + 1))
+            );
+        }
+        assert!(Rank::SLOW < Rank::of(Heat(0)) && rank(u8::MAX, Some(u8::MAX)).next(true) < Rank::LAST);
+    }
 }

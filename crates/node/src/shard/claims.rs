@@ -151,6 +151,15 @@ impl Groups {
         }
     }
 
+    /// Its last holder has stored this lease for us, so we need not look for it.
+    pub fn expect(&self, lease: Directory) {
+        if self.get(lease.group).is_none()
+            && let Ok(mut attempts) = self.attempts_at(lease.group).try_lock()
+        {
+            attempts.read_ahead = Some(lease);
+        }
+    }
+
     /// The lease that would follow the directory that a listing has shown. `None` if its holder may be alive, or anything
     /// is amiss. It takes one request, where a claim takes five.
     pub async fn foresee(&self, (key, size): (DirectoryKey, u64), bucket: &Bucket) -> Option<Directory> {

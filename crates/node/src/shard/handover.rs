@@ -28,6 +28,7 @@ use crate::{
         peers::Peers,
         place::{Rank, Wait, Waiter},
         refusal::{Cause, Refusal},
+        workload::has_maps,
     },
     shared::Context,
     times::{LATELY, LONGEST_OUTAGE},
@@ -42,9 +43,8 @@ const PAUSE_ROUND_TRIPS: u32 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Reason {
-    /// Nodes have joined or are leaving.
+    /// Nodes have joined or are leaving, or the map has changed.
     Membership,
-    Load,
     /// Our log is so slow that the group is out already.
     SlowLog,
 }
@@ -123,14 +123,17 @@ impl Handovers {
         }
         // We have stopped serving, so no moment above this one has been read.
         let clock = self.clock.latest();
-        let arrival = if reason == Reason::Load { Arrival::ForLoad } else { Arrival::HandedOver };
         let ours = group.pass_on();
-        let (garbage, next) = (ours.garbage(), ours.passed_on(Lease { holder: to, arrival, clock }));
+        let (garbage, next) =
+            (ours.garbage(), ours.passed_on(Lease { holder: to, arrival: Arrival::HandedOver, clock }));
         if !next.claim(&self.bucket).await {
             self.log.end("a successor claimed a group that we were handing over");
             return Err(Cause::Fenced.into());
         }
         tracing::debug!(group = %group.id, shards = shards.len(), %to, ?reason, "handed a group over");
+        if has_maps() {
+            self.peers.tell(to, Notice::Leased(Box::new(next.clone())));
+        }
         self.router.set_holder(group.id, Some(to));
         self.notifier.pass_on(group.id, group.epoch, to, next.epoch);
         // Otherwise they would go on asking us first, and so depend on us.

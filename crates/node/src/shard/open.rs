@@ -379,6 +379,7 @@ impl Shards {
         let closed = group.state.lock().closed.get(id).copied();
         closed.inspect(|&closed| shard.resume(closed));
         let state = shard.state.get_mut();
+        state.traffic.resume_at(self.router.heat(id));
         (state.covered, state.dropped_by) = (covered, has_dropped.then_some(version));
         if let Some(chores) = record.chores.filter(|_| logs == 0) {
             state.expires = Expires::from_chores(chores, (now, self.shared.clock.bucket_time()));
@@ -402,8 +403,9 @@ impl Shards {
         }
 
         let (cause, from) = match group.lease.arrival {
-            Arrival::ForLoad => ("it was handed over to even out load", None),
-            Arrival::HandedOver => ("it was handed over as nodes join or leave", None),
+            Arrival::HandedOver | Arrival::ForLoad => {
+                ("it was handed over as nodes join or leave, or the map changes", None)
+            }
             Arrival::TakenFrom(dead) if version != Version::default() => ("its owner is gone", Some(dead)),
             _ => ("it is new", None),
         };

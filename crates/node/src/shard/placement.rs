@@ -1,66 +1,54 @@
-//! When groups move between living nodes: home when a node joins or the map changes, away from one that is overloaded,
-//! and all of them when it leaves, or when its log lies on a slow server of the bucket.
+//! When groups move between living nodes: home when a node joins or the map changes,
+//! and all of them when a node leaves, or when its log lies on a slow server of the bucket.
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
-    sync::{
-        Arc,
-        atomic::{AtomicU16, AtomicU32, Ordering::Relaxed},
-    },
+    ops::RangeInclusive,
+    pin::pin,
+    sync::Arc,
     time::Duration,
 };
 
 use bucket::{Bucket, LONGEST_WAIT, Likeness};
 use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
-use host::{Host, Instant, TICK, TenantThreads};
-use pages::PageStore;
+use host::{Host, Instant, TICK};
 use protocol::{Arrival, GroupId, IncarnationId, Log, Members, Roster, ShardId, keys};
 
 use super::{
     group::Group,
     handover::{Handovers, Reason, STALLS_LAST},
+    meter::{Active, Meter},
     open::Shards,
     snapshots::seen_through,
-    strain::{self, Capacity, STRAINED, Work},
 };
 use crate::{
-    cluster::{court::Court, mapper::Mapper, planner},
+    cluster::{court::Court, planner},
     health::Health,
     rpc::{
         message::{Reply, Request},
         peers::Peers,
         refusal::{Cause, Refusal},
-        workload::Workload,
+        workload::has_maps,
     },
     shared::Context,
-    times::{LATELY, LONGEST_OUTAGE, SETTLES_IN},
+    times::{LATELY, SETTLES_IN},
 };
 
-/// Counted in shards. Each move pauses a group for a quarter of a second.
+/// So many shards go home each second, unless there is a hurry. Each move pauses a group for a quarter of a second.
 const MOVES_PER_ROUND: usize = 32;
-/// So many move at once when the map has added owners, and we are still too busy.
-const MOVES_IN_A_HURRY: usize = 4 * MOVES_PER_ROUND;
-/// A node must have been strained for this many seconds in a row.
-const STRAINED_FOR: u32 = 3;
+/// How many shards are on their way at once from a node that is late or too busy. It begins with the fewest, and makes more
+/// while they are prompt.
+const AT_ONCE_IN_A_HURRY: RangeInclusive<usize> = 128..=512;
 /// A node that is leaving begins no handover after this. The quietest shards are left to be claimed.
 const LEAVE_WITHIN: Duration = Duration::from_secs(20);
-/// A node that is leaving begins with this many shards at once, and makes more while they are this prompt.
-const FEWEST_AT_ONCE: usize = 16;
+const AT_ONCE_WHEN_LEAVING: RangeInclusive<usize> = 16..=128;
 const PROMPT_MOVE: Duration = Duration::from_millis(800);
 
 /// A write that takes no longer than this is prompt.
 const PROMPT_WRITE: Duration = Duration::from_millis(500);
 /// After so many of those in a row, a second apart, a slow server has recovered.
 const PROMPT_WRITES: usize = 8;
-
-/// A group that is in use.
-struct Active {
-    group: Arc<Group>,
-    work: Work,
-    /// How many of its shards are in use. A handover may need a snapshot of each.
-    shards: usize,
-}
 
 /// Decides when a group should move, and hands it over.
 pub struct Placement {
@@ -72,13 +60,9 @@ pub struct Placement {
     health: Arc<Health>,
     peers: Arc<Peers>,
     court: Arc<Court>,
-    mapper: Arc<Mapper>,
-    pages: Arc<PageStore>,
+    meter: Arc<Meter>,
     handovers: Handovers,
     shards: Arc<Shards>,
-    threads: Arc<TenantThreads>,
-    load: AtomicU32,
-    strain: AtomicU16,
 }
 
 impl Placement {
@@ -87,7 +71,7 @@ impl Placement {
         health: &Arc<Health>,
         peers: &Arc<Peers>,
         court: &Arc<Court>,
-        mapper: &Arc<Mapper>,
+        meter: &Arc<Meter>,
         handovers: Handovers,
         shards: &Arc<Shards>,
     ) -> Arc<Self> {
@@ -100,126 +84,62 @@ impl Placement {
             health: health.clone(),
             peers: peers.clone(),
             court: court.clone(),
-            mapper: mapper.clone(),
-            pages: cx.shared.pages.clone(),
+            meter: meter.clone(),
             handovers,
             shards: shards.clone(),
-            threads: cx.shared.front.threads.clone(),
-            load: AtomicU32::default(),
-            strain: AtomicU16::default(),
         })
     }
 
-    /// The transactions per second that our shards serve.
-    pub fn load(&self) -> u32 {
-        self.load.load(Relaxed)
-    }
-
-    /// In percent.
-    pub fn strain(&self) -> u16 {
-        self.strain.load(Relaxed)
-    }
-
-    /// Measures a second of our work, and reports it. Returns the groups in use, and the strain of them all.
-    async fn measure(&self) -> (Vec<Active>, Capacity, f32) {
-        let (began, busy_before) = (self.host.now(), self.host.busy_time());
-        self.host.sleep(Duration::from_secs(1)).await;
-        let now = self.host.now();
-        let (active, open_pages) = self.active_groups(now);
-        let capacity = Capacity {
-            busy: (self.host.busy_time() - busy_before).div_duration_f32((now - began).max(TICK)),
-            rate: active.iter().map(|it| it.work.rate).sum(),
-            long_threads: self.threads.count(),
-        };
-        let strain: f32 = active.iter().map(|it| capacity.strain(it.work)).sum();
-        let percent = |share: f32| (100.0 * share) as u16;
-        self.load.store(capacity.rate as u32, Relaxed);
-        // Whatever keeps us busy, we are no place for more.
-        self.strain.store(percent(strain.max(capacity.busy)), Relaxed);
-        self.mapper.report(Workload {
-            load: percent(strain),
-            busy: percent(capacity.busy),
-            fullness: percent(open_pages as f32 / self.pages.cached_pages_at_most().max(1) as f32),
-            groups: self.shards.groups.held().len() as u16,
-            late_millis: self.court.watchdog.lateness().as_millis() as u16,
-        });
-        (active, capacity, strain)
-    }
-
-    /// Sends groups home, or if all are there and we are strained, sheds some.
+    /// Sends the groups that are in use to their homes.
     pub async fn balance(self: Arc<Self>) {
-        let mut strained_for = 0;
+        let mut followed_at = Instant::default();
         loop {
-            let (active, capacity, strain) = self.measure().await;
-            let (now, roster) = (self.host.now(), self.members.roster());
-            strained_for = if strain > STRAINED { strained_for + 1 } else { 0 };
-            if strained_for > 0 {
-                self.peers.ask_for_loads();
-            }
-            if now - roster.changed_at < SETTLES_IN || self.health.check().is_err() {
-                continue;
-            }
-
-            let is_swamped = self.court.relieves(self.me);
-            let moves = async {
-                if !self.send_home(&roster, &active).await
-                    && strained_for >= STRAINED_FOR
-                    && self
-                        .make(
-                            &mut self.excess(&roster, &active, &capacity, is_swamped),
-                            MOVES_PER_ROUND,
-                            Reason::Load,
-                        )
-                        .await
-                    && !is_swamped
-                {
-                    // The moves must show in everyone's load before we make more.
-                    strained_for = 0;
-                }
-            };
-            let keep_measuring = async {
-                loop {
-                    self.measure().await;
-                }
-            };
-            tokio::select! {
-                biased;
-                () = moves => {}
-                _ = keep_measuring => {}
+            let has_new_homes = || self.members.roster().homes_changed_at != followed_at;
+            // The meter's pace is ours, but a new map does not wait for it.
+            let mut measured = pin!(self.meter.measured());
+            while self.host.timeout(TICK, &mut measured).await.is_none() && !has_new_homes() {}
+            let roster = self.members.roster();
+            followed_at = roster.homes_changed_at;
+            if self.host.now() - roster.changed_at >= SETTLES_IN && self.health.check().is_ok() {
+                self.send_home(&roster).await;
             }
         }
     }
 
-    /// Returns whether any group had to go.
-    async fn send_home(&self, roster: &Roster, active: &[Active]) -> bool {
-        let may_stay = |it: &Active| it.group.lease.arrival == Arrival::ForLoad && !roster.is_spare(self.me);
-        let homeward = active.iter().filter(|it| !may_stay(it)).filter_map(|it| {
-            let home = roster.home_of(it.group.id, |_| true)?;
-            (self.can_take(home) && !self.court.relieves(home)).then_some((it, home))
+    async fn send_home(&self, roster: &Roster) {
+        let home = |group: &Group| {
+            // Until there is a map, nodes of the last release move groups for their load, and would move them again.
+            let may_stay = group.lease.arrival == Arrival::ForLoad && !has_maps();
+            let home = roster.home_of(group.id, |_| true)?;
+            (!may_stay && self.can_take(home) && !self.court.relieves(home)).then_some(home)
+        };
+        let send = |group: Arc<Group>| async move {
+            let Some(home) = home(&group) else { return };
+            let _ = self.handovers.hand_over(&group, home, Reason::Membership).await;
+        };
+        let mut groups = self.meter.last_active();
+        groups.retain(|it| {
+            self.shards.groups.get(it.group.id).is_some_and(|held| Arc::ptr_eq(&held, &it.group))
         });
-        let mut moves = Vec::from_iter(homeward);
+        groups.retain(|it| home(&it.group).is_some());
         let is_in_a_hurry = || {
-            let is_as_it_was = self.members.roster().changed_at == roster.changed_at;
-            roster.map.is_some() && is_as_it_was && usize::from(self.strain()) > planner::BUSY
+            let is_pressed = roster.is_late(self.me) || usize::from(self.meter.strain()) > planner::BUSY;
+            is_pressed
+                && roster.map.is_some()
+                && self.members.roster().homes_changed_at == roster.homes_changed_at
         };
-        if moves.is_empty() || !is_in_a_hurry() {
-            return self.make(&mut moves, MOVES_PER_ROUND, Reason::Membership).await;
+        if is_in_a_hurry() {
+            groups.sort_by_key(|it| Reverse(it.rate as u32));
+            return self
+                .move_all(groups.into_iter().take_while(|_| is_in_a_hurry()), AT_ONCE_IN_A_HURRY, send)
+                .await;
         }
-        moves.sort_by_key(|(it, _)| Reverse(it.work.rate as u32));
-        while self.make(&mut moves, MOVES_IN_A_HURRY, Reason::Membership).await && is_in_a_hurry() {}
-        true
-    }
-
-    /// Makes the first of the moves, for about so many shards, and returns whether there were any.
-    async fn make(&self, moves: &mut Vec<(&Active, IncarnationId)>, most: usize, reason: Reason) -> bool {
         let mut shards = 0;
-        let fits = |(active, _): &&(&Active, _)| {
-            shards += active.shards;
-            shards - active.shards < most
+        let fits = |it: &Active| {
+            shards += it.shards;
+            shards - it.shards < MOVES_PER_ROUND
         };
-        let round = moves.drain(..moves.iter().take_while(fits).count());
-        let round = Vec::from_iter(round.map(|(it, to)| self.handovers.hand_over(&it.group, to, reason)));
-        !join_all(round).await.is_empty()
+        join_all(groups.into_iter().take_while(fits).map(|it| send(it.group))).await;
     }
 
     /// Gives every group away while our log lies on a slow server of the bucket. No peer does better at that log's keys,
@@ -283,29 +203,6 @@ impl Placement {
         .await
     }
 
-    /// Also counts the pages of all open shards.
-    fn active_groups(&self, now: Instant) -> (Vec<Active>, u64) {
-        let (mut active, mut pages) = (BTreeMap::new(), 0);
-        for shard in self.shards.all() {
-            let has_locks = shard.row_locks.get().is_some_and(|locks| locks.has_others_than(None));
-            let is_long = self.threads.has_work_of(&shard.id.0);
-            let state = shard.state.lock();
-            let traffic = &state.traffic;
-            let image = state.history.tip_state();
-            pages += u64::from(image.page_count().saturating_sub(image.spare_pages()));
-            // An idle group is not worth a handover. Whoever next needs it claims it.
-            if traffic.idle_for(now) < LATELY || has_locks {
-                let group = shard.group.clone();
-                let active =
-                    active.entry(group.id).or_insert(Active { group, work: Work::default(), shards: 0 });
-                active.work.rate += traffic.rate(now);
-                active.work.long += usize::from(is_long);
-                active.shards += 1;
-            }
-        }
-        (active.into_values().collect(), pages)
-    }
-
     /// Tells each group's new home that we hold it. Requests go there first from now on, and it would
     /// otherwise ask the bucket for each group, at two round trips.
     pub fn tell_new_homes(self: &Arc<Self>, before: &Roster, after: &Roster) {
@@ -327,25 +224,6 @@ impl Placement {
     /// Never true of ourselves, as we have no link to ourselves.
     fn can_take(&self, node: IncarnationId) -> bool {
         self.peers.is_answering(node)
-    }
-
-    fn excess<'a>(
-        &self,
-        roster: &Roster,
-        active: &'a [Active],
-        capacity: &Capacity,
-        is_swamped: bool,
-    ) -> Vec<(&'a Active, IncarnationId)> {
-        let has_room = |node| !roster.is_cordoned(node) && self.can_take(node) && !self.court.relieves(node);
-        let others = roster.live.keys().filter(|&&node| !roster.is_spare(node) && has_room(node));
-        let others = others.map(|&node| (f32::from(self.peers.last_load(node).strain) / 100.0, node));
-        let may_move = |Active { group, .. }: &&Active| {
-            self.host.now() - group.arrived_at > LONGEST_OUTAGE
-                || is_swamped && group.lease.arrival != Arrival::ForLoad
-        };
-        let groups = active.iter().filter(may_move).map(|it| (capacity.strain(it.work), it));
-        let ours = f32::from(self.strain()) / 100.0;
-        strain::excess(ours, is_swamped, groups.collect(), others.collect(), || self.host.random()).collect()
     }
 
     /// Takes no more groups, and gives away those that are in use or listened to, and those that were on their way.
@@ -398,8 +276,8 @@ impl Placement {
     /// Busiest first. Those who listen to a group that has just come may not have found us yet.
     fn groups_in_use(&self) -> Vec<Active> {
         let now = self.host.now();
-        let (mut groups, _) = self.active_groups(now);
-        groups.sort_by_key(|it| Reverse(it.work.rate as u32));
+        let (mut groups, _) = self.meter.active_groups(now);
+        groups.sort_by_key(|it| Reverse(it.rate as u32));
         let active = BTreeSet::from_iter(groups.iter().map(|it| it.group.id));
         let listened_to = self.handovers.notifier.listened_to(now);
         let is_needed = |group: &Arc<Group>| {
@@ -410,7 +288,7 @@ impl Placement {
         };
         let idle =
             self.shards.groups.held().into_iter().filter(|it| !active.contains(&it.id) && is_needed(it));
-        groups.extend(idle.map(|group| Active { group, work: Work::default(), shards: 1 }));
+        groups.extend(idle.map(|group| Active { shards: 1, ..Active::idle(group) }));
         groups
     }
 
@@ -431,15 +309,25 @@ impl Placement {
             }
         };
         // One that was dropped half way would be served by nobody until we had gone.
-        let mut in_time = groups.into_iter().take_while(|_| self.host.now() < ends);
-        let (mut moving, mut shards_moving, mut at_once) = (FuturesUnordered::new(), 0, FEWEST_AT_ONCE);
+        self.move_all(groups.into_iter().take_while(|_| self.host.now() < ends), AT_ONCE_WHEN_LEAVING, leave)
+            .await;
+    }
+
+    /// Keeps a number of shards on their way that is within `range`.
+    async fn move_all<F: Future<Output = ()>>(
+        &self,
+        mut groups: impl Iterator<Item = Active>,
+        range: RangeInclusive<usize>,
+        leave: impl Fn(Arc<Group>) -> F,
+    ) {
+        let (mut moving, mut shards_moving, mut at_once) = (FuturesUnordered::new(), 0, *range.start());
         let timed = |Active { group, shards, .. }| {
             let (began, left) = (self.host.now(), leave(group));
             left.map(move |()| (self.host.now() - began, shards))
         };
         loop {
             while shards_moving < at_once
-                && let Some(next) = in_time.next()
+                && let Some(next) = groups.next()
             {
                 shards_moving += next.shards;
                 moving.push(timed(next));
@@ -448,7 +336,7 @@ impl Placement {
             shards_moving -= shards;
             // Handovers that wait for the same processors, or the same bucket, only lengthen each other's pauses.
             at_once = if took < PROMPT_MOVE { at_once + shards } else { at_once.saturating_sub(shards) };
-            at_once = at_once.clamp(FEWEST_AT_ONCE, MOVES_IN_A_HURRY);
+            at_once = at_once.clamp(*range.start(), *range.end());
         }
     }
 }

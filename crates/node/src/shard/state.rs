@@ -32,8 +32,6 @@ use crate::rpc::{
 pub const LONGEST_QUEUE: usize = 4096;
 const REBUILDS_AT_ONCE: usize = 4;
 const RATE_WINDOW: Duration = Duration::from_millis(500);
-/// Locks per second at which a shard stops being cold.
-const WARM: f32 = 16.0;
 /// How long every purge waits, in times that a snapshot does. That is half an hour.
 const PURGE_AFTER_SNAPSHOTS: u32 = 12;
 
@@ -400,9 +398,17 @@ impl Traffic {
         self.lock_rate += (self.locks as f32 / seconds - self.lock_rate) * weight;
         (self.since, self.uses, self.locks) = (now, 0, 0);
         // Coordinators order locks by heat, and agree only while it holds still, so it is sticky.
-        let level = ((self.lock_rate / WARM).max(0.01).log2() + 1.0).max(0.0);
+        let level = Heat::level(self.lock_rate);
         if !(-0.3..1.3).contains(&(level - f32::from(self.heat.0))) {
             self.heat = Heat(level as u8);
+        }
+    }
+
+    /// Goes on from the heat that the shard had at its last owner. If the busiest shard began cold, it would be locked
+    /// first for a second or two, just as its backlog arrives.
+    pub fn resume_at(&mut self, heat: Heat) {
+        if heat > self.heat {
+            (self.heat, self.lock_rate) = (heat, heat.lock_rate());
         }
     }
 
@@ -412,6 +418,11 @@ impl Traffic {
             elapsed if elapsed > 4 * RATE_WINDOW => self.uses as f32 / elapsed.as_secs_f32(),
             _ => self.use_rate,
         }
+    }
+
+    /// How often its lock is wanted each second.
+    pub fn lock_rate(&self, now: Instant) -> f32 {
+        self.lock_rate.min(2.0 * self.rate(now))
     }
 
     pub fn idle_for(&self, now: Instant) -> Duration {

@@ -71,7 +71,7 @@ impl UnownedGroups {
             self.host.sleep(REST).await;
             let roster = self.members.roster();
             let live = Vec::from_iter(roster.live.keys().copied());
-            let membership = Some((roster.changed_at, live, bucket::format::active()));
+            let membership = Some((roster.homes_changed_at, live, bucket::format::active()));
             if (walked != membership || self.host.now() >= repeat_at) && self.walk().await {
                 repeats = if walked == membership { repeats + 1 } else { 0 };
                 repeat_at = self.host.now() + gap_before_look(self.shared.retention.known().period, repeats);

@@ -1,8 +1,8 @@
 //! How a coordinator gets the lock of every shard in a plan, with each part run under its lock.
 //!
 //! **The busiest shard is locked last,** and its owner coordinates, so its lock is held for no network round trip.
-//! Each owner says how busy its shard is, so coordinators agree on the order except just after a change. A wrong
-//! order costs time but never deadlocks: [`Rank`] explains why.
+//! Each owner says roughly how busy its shard is, and the map orders those that are about as busy. So coordinators agree on
+//! the order except just after a change. A wrong order costs time but never deadlocks: [`Rank`] explains why.
 //!
 //! **Slow work happens before the locks.** If a part cannot run briefly, we release every lock, have all the parts
 //! [rehearse](crate::shard::locker) at the same time, and try again. A part that still cannot has lost its race,
@@ -141,7 +141,7 @@ impl Progress {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Turn<'p> {
     leads_for: Reverse<Option<Duration>>,
-    heat: Heat,
+    rank: Rank,
     shard: &'p ShardId,
     part: usize,
 }
@@ -170,8 +170,8 @@ impl Locking {
 
     /// The part that is locked last, and whose owner coordinates.
     pub fn busiest<'a>(&self, plan: &'a Plan) -> &'a Part {
-        let heat_and_name = |part: &&'a Arc<Part>| (self.router.heat(&part.shard), &part.shard);
-        plan.parts.iter().max_by_key(heat_and_name).expect("a plan has parts")
+        let rank_and_name = |part: &&'a Arc<Part>| (self.router.rank(&part.shard), &part.shard);
+        plan.parts.iter().max_by_key(rank_and_name).expect("a plan has parts")
     }
 
     pub async fn lock_all(
@@ -300,13 +300,13 @@ impl Locking {
         Ok(())
     }
 
-    /// Puts the part to lock next at the end, and returns its index and heat.
+    /// Puts the part to lock next at the end, and returns its index and rank.
     /// It is chosen afresh for each lock, since heats may have changed while we waited for the one before.
-    fn next(&self, unlocked: &mut [Reverse<Turn>]) -> Option<(usize, Heat)> {
+    fn next(&self, unlocked: &mut [Reverse<Turn>]) -> Option<(usize, Rank)> {
         let nearest = unlocked.rchunks_mut(RECONSIDERED).next()?;
-        nearest.iter_mut().for_each(|Reverse(turn)| turn.heat = self.router.heat(turn.shard));
+        nearest.iter_mut().for_each(|Reverse(turn)| turn.rank = self.router.rank(turn.shard));
         nearest.sort_unstable();
-        nearest.last().map(|Reverse(turn)| (turn.part, turn.heat))
+        nearest.last().map(|Reverse(turn)| (turn.part, turn.rank))
     }
 
     /// Fails with the index of the part that it could not lock.
@@ -324,16 +324,16 @@ impl Locking {
         let mut unlocked = Vec::from_iter(progress.iter().enumerate().map(|(part, progress)| {
             let (shard, took) = (&plan.parts[part].shard, progress.leads.then_some(progress.took));
             let leads_for = Reverse(took.map(|took| round_up(took, slowest)));
-            Reverse(Turn { leads_for, heat: self.router.heat(shard), shard, part })
+            Reverse(Turn { leads_for, rank: self.router.rank(shard), shard, part })
         }));
         unlocked.sort_unstable();
-        while let Some((index, heat)) = self.next(&mut unlocked) {
+        while let Some((index, usual_rank)) = self.next(&mut unlocked) {
             let (part, leads) = (&plan.parts[index], progress[index].leads);
             let is_last = locks.held.len() + 1 == plan.parts.len();
             let rank = match (is_last, leads) {
                 (true, _) => Rank::LAST,
                 (false, true) => Rank::SLOW,
-                (false, false) => Rank::of(heat),
+                (false, false) => usual_rank,
             };
             let waiter = match highest.map(|(held, name)| held.next(&part.shard < name)) {
                 None => Waiter::First,
@@ -357,7 +357,7 @@ impl Locking {
                 Ok((_, reply)) => return Err((index, Refusal::unexpected(reply))),
                 // The shard has become busier, so it comes later. The locks that we hold are still in order.
                 Err(Refusal::Retry(Cause::LockBusy, _))
-                    if !locks.held.is_empty() && self.router.heat(&part.shard) > heat =>
+                    if !locks.held.is_empty() && self.router.rank(&part.shard) > usual_rank =>
                 {
                     continue;
                 }

@@ -216,6 +216,23 @@ impl Sequencing {
         }
     }
 
+    /// Takes over from a sequencer that is well enough for the judge, but less steady than we are. It is asked for once,
+    /// and is not part of the map, so nodes that follow different maps do not take turns.
+    pub fn succeed(&self, last: Term) {
+        if self.term() <= Some(last)
+            && let Ok(Reply::Term(term)) = self.offer_term(last.number.saturating_add(1))
+        {
+            self.hear_of(term, self.host.now());
+            self.peers.tell_all(&Notice::Succeeded(term));
+        }
+    }
+
+    /// The term in use, if we are its sequencer.
+    pub fn own_term(&self) -> Option<Term> {
+        let highest = self.term().max(self.sequencer.newest_term());
+        highest.filter(|term| term.sequencer == self.me && self.is_sequencer())
+    }
+
     /// Whether anyone has lately asked us for a term, so that our observers should watch us closely.
     pub fn is_sequencer(&self) -> bool {
         self.offered_at.lock().is_some_and(|at| self.host.now() - at < 2 * LATELY)

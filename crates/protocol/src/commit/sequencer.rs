@@ -88,6 +88,10 @@ impl Sequencer {
         self.terms.lock().back().filter(|writer| writer.state.lock().has_ended).map(|writer| writer.term)
     }
 
+    pub fn newest_term(&self) -> Option<Term> {
+        self.terms.lock().back().map(|writer| writer.term)
+    }
+
     pub fn propose(&self, proposal: Proposal) {
         self.writer(proposal.txn.term).inspect(|writer| writer.propose(proposal));
     }

@@ -1,4 +1,5 @@
-//! The map says which nodes should own databases. The others serve clients, and are *spares*.
+//! The map says which nodes should own databases, where the groups should be, and in what order the busiest are locked.
+//! The other nodes serve clients, and are *spares*.
 //!
 //! It is advice, like all of the roster: leases decide who owns. Maps are numbered and create-only, so of two writers one wins.
 //! They lie beside the heartbeats, where the listing that every node makes anyway shows the newest.
@@ -6,7 +7,10 @@
 //! Nodes that follow different maps hand groups back and forth. So each follows whatever the bucket holds now, and not the newest
 //! that it has ever seen. If that is nothing, or is damaged, every node owns until there is another. `models/map.py` checks that.
 
-use std::{collections::BTreeSet, fmt, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bucket::{
     Bucket, Class, Listed,
@@ -16,39 +20,43 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use crate::{keys, names::NodeId};
+use crate::{
+    keys,
+    names::{GroupId, NodeId},
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OwnerMap {
     pub number: u64,
-    pub owners: BTreeSet<NodeId>,
-    pub reason: MapReason,
+    pub layout: Layout,
+    /// Why it and the last few before it were written, by their numbers. They are for people.
+    pub reasons: BTreeMap<u64, String>,
 }
 
-/// Why a map was written.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum MapReason {
-    First,
-    /// With the owners' mean, in percent.
-    Busy(u16),
-    Full(u16),
-    Quiet(u16),
-    Absent,
-    SharedMachines,
-    Restored,
+/// The default is the same as having no map.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// Groups hash over these nodes. If there is no such list, they hash over all that are not late.
+    pub owners: Option<BTreeSet<NodeId>>,
+    /// Those that were struck off because they kept stalling.
+    pub late: BTreeSet<NodeId>,
+    /// The groups that belong elsewhere than they hash to.
+    pub places: BTreeMap<GroupId, NodeId>,
+    /// The groups that have a busy lock, each with a number that grows with the logarithm of its rate.
+    pub lock_order: BTreeMap<GroupId, u8>,
 }
 
-impl fmt::Display for MapReason {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        match self {
-            Self::First => write!(f, "there were more nodes than a cluster begins with as owners"),
-            Self::Busy(percent) => write!(f, "the owners were {percent}% busy"),
-            Self::Full(percent) => write!(f, "the open databases came to {percent}% of the owners' caches"),
-            Self::Quiet(percent) => write!(f, "the owners had long been quiet, and were {percent}% busy"),
-            Self::Absent => write!(f, "an owner had gone"),
-            Self::SharedMachines => write!(f, "owners shared a machine while another had fewer"),
-            Self::Restored => write!(f, "the last map was lost or damaged"),
-        }
+impl Layout {
+    pub fn names(&self, node: NodeId) -> bool {
+        self.owners.as_ref().map_or(!self.late.contains(&node), |owners| owners.contains(&node))
+    }
+
+    /// Whether enough of its owners are among these nodes. A few would be swamped by the databases of the rest, so then
+    /// every node owns, without waiting for another map.
+    pub fn holds_among(&self, nodes: impl Iterator<Item = NodeId>) -> bool {
+        let nodes = BTreeSet::from_iter(nodes);
+        let present = nodes.iter().filter(|&&node| self.names(node)).count();
+        present > 0 && 2 * present >= self.owners.as_ref().unwrap_or(&nodes).len()
     }
 }
 
@@ -60,13 +68,6 @@ impl OwnerMap {
         } else {
             Err(Corrupt::new(key, "it belongs at another key"))
         }
-    }
-
-    /// Whether enough of its owners are among these nodes. A few would be swamped by the databases of the rest, so then
-    /// every node owns, without waiting for another map.
-    pub fn holds_among(&self, nodes: impl Iterator<Item = NodeId>) -> bool {
-        let present = BTreeSet::from_iter(nodes.filter(|node| self.owners.contains(node))).len();
-        present > 0 && 2 * present >= self.owners.len()
     }
 }
 

@@ -594,8 +594,10 @@ impl Members {
             gone.iter().filter_map(|&(&dead, it)| Some((dead, *by_id.get(&it.member.node.0)?))).collect();
         let gone = gone.into_iter().map(|(&node, _)| node).collect();
         let mut next = Roster { live, gone, successors, ..Roster::default() }.following(self.maps.in_force());
-        next.changed_at =
-            if same && next.mapped == roster.mapped { roster.changed_at } else { self.host.now() };
+        let now = self.host.now();
+        next.changed_at = if same { roster.changed_at } else { now };
+        next.homes_changed_at =
+            if same && next.has_homes_of(&roster) { roster.homes_changed_at } else { now };
         *roster = Arc::new(next);
         self.changed.notify_one();
     }

@@ -27,6 +27,6 @@ mod time_marks;
 pub mod upgrade;
 
 pub use heartbeat::Beat;
-pub use map::{MapReason, OwnerMap, StoredMaps};
+pub use map::{Layout, OwnerMap, StoredMaps};
 pub use members::{LEASE_TERM, Members};
 pub use roster::{Location, Member, Roster};

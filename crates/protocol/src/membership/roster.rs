@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use host::Instant;
+use host::{Instant, Map};
 use serde::{Deserialize, Serialize};
 
 use super::map::OwnerMap;
@@ -41,20 +41,42 @@ pub struct Roster {
     pub gone: Vec<IncarnationId>,
     /// Those of them whose node has been started again, each with its live incarnation.
     pub successors: BTreeMap<IncarnationId, IncarnationId>,
-    /// When the set of nodes that may be given shards last changed.
+    /// When a node last joined, left or was cordoned.
     pub changed_at: Instant,
+    /// When that last happened, or a map gave some group another home.
+    pub homes_changed_at: Instant,
     pub map: Option<Arc<OwnerMap>>,
     /// The uncordoned nodes that the map names. If there are none, every node is an owner.
     pub mapped: Vec<(IncarnationId, NodeId)>,
+    /// The groups that the map places on one of those.
+    pub placed: Map<GroupId, IncarnationId>,
 }
 
 impl Roster {
     /// Gives it the owners of a map, if enough of them are there.
     pub fn following(mut self, map: Option<Arc<OwnerMap>>) -> Self {
-        let named = |map: &OwnerMap| self.serving().filter(|(_, id)| map.owners.contains(id)).collect();
-        let holding = map.as_deref().filter(|map| map.holds_among(self.serving().map(|(_, id)| id)));
-        (self.mapped, self.map) = (holding.map(named).unwrap_or_default(), map);
+        let layout = map.as_ref().map(|it| &it.layout);
+        if let Some(layout) = layout.filter(|it| it.holds_among(self.serving().map(|(_, id)| id))) {
+            self.mapped = self.serving().filter(|&(_, id)| layout.names(id)).collect();
+            let owners = BTreeMap::from_iter(self.mapped.iter().map(|&(node, id)| (id, node)));
+            self.placed =
+                layout.places.iter().filter_map(|(&group, id)| Some((group, *owners.get(id)?))).collect();
+        }
+        self.map = map;
         self
+    }
+
+    /// Of two rosters with the same nodes.
+    pub fn has_homes_of(&self, other: &Self) -> bool {
+        let owners =
+            |it: &Self| if it.mapped.is_empty() { it.serving().collect() } else { it.mapped.clone() };
+        owners(self) == owners(other) && self.placed == other.placed
+    }
+
+    /// Whether the map has struck a node off.
+    pub fn is_late(&self, node: IncarnationId) -> bool {
+        let both = self.map.as_ref().zip(self.live.get(&node));
+        both.is_some_and(|(map, member)| map.layout.late.contains(&member.node))
     }
 
     fn serving(&self) -> impl Iterator<Item = (IncarnationId, NodeId)> {
@@ -72,6 +94,9 @@ impl Roster {
     }
 
     pub fn home_of(&self, group: GroupId, eligible: impl Fn(IncarnationId) -> bool) -> Option<IncarnationId> {
+        if let Some(&node) = self.placed.get(&group).filter(|&&node| eligible(node)) {
+            return Some(node);
+        }
         let owner = rendezvous(self.mapped.iter().copied(), group.digest(), &eligible);
         owner.or_else(|| rendezvous(self.serving(), group.digest(), eligible))
     }

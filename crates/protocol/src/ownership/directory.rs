@@ -40,7 +40,7 @@ pub enum Arrival {
     Founded,
     TakenFrom(IncarnationId),
     HandedOver,
-    /// It was handed over to even out load, and so stays though it hashes to another node.
+    /// It was handed over to even out load, as was done before there was a map.
     ForLoad,
 }
 

@@ -181,6 +181,8 @@ pub static STORIES: &[Story] = &stories![
     owners::a_map_that_cannot_be_read_stops_no_node in owners::two_of_six,
     owners::owners_follow_the_load in owners::one_of_six,
     owners::owners_are_added_for_data_that_outgrows_their_caches in owners::one_of_six,
+    owners::a_late_owner_is_struck_off in owners::four_of_six,
+    owners::owners_that_are_late_together_stay in owners::four_of_six,
     dates::commits_are_dated_rightly_after_an_outage in dates::prepare,
     dates::commits_are_dated_rightly_after_a_pause in dates::prepare,
     dates::a_node_whose_clocks_have_leapt_dates_nothing in dates::prepare,

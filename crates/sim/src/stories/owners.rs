@@ -5,7 +5,9 @@ use std::{cell::Cell, time::Duration};
 use futures::{future::join_all, join};
 
 use super::{Step, watched_trio};
-use crate::{Cluster, Halt, Harm, Point, Setup, Verb, maps::MISHAPS, millis, secs, storm::storm};
+use crate::{
+    Cluster, Halt, Harm, Point, Setup, Verb, maps::MISHAPS, millis, secs, sickness::stutter, storm::storm,
+};
 
 /// The map names few owners, takes some away after a second or two, and adds some if the caches are small.
 pub fn keep_changing(setup: &mut Setup) {
@@ -24,7 +26,14 @@ pub async fn storm_of_maps(cluster: &Cluster) -> Step {
         cluster.sleep(delay).await;
         dice.pick(&MISHAPS).inflict(cluster, dice.up_to(length - delay)).await;
     };
-    join!(storm(cluster), join_all((0..dice.within(0..5)).map(mishap))).0
+    let is_late = async {
+        if dice.chance(0.3) {
+            let (node, rhythm) =
+                (dice.within(cluster.machines()), [millis(60) + dice.up_to(millis(140)), millis(700)]);
+            cluster.amid_reads(stutter(cluster, node, rhythm, length)).await;
+        }
+    };
+    join!(storm(cluster), join_all((0..dice.within(0..5)).map(mishap)), is_late).0
 }
 
 pub fn two_of_six(setup: &mut Setup) {
@@ -39,7 +48,29 @@ pub fn one_of_six(setup: &mut Setup) {
     (setup.shape.probe_interval, setup.work_is_free) = (secs(2), true);
 }
 
+pub fn four_of_six(setup: &mut Setup) {
+    two_of_six(setup);
+    (setup.node.first_owners, setup.shape.databases, setup.work_is_free) = (4, 24, true);
+}
+
 impl Cluster {
+    /// With 150 reads a second, which is enough for lateness to count.
+    async fn amid_reads<T>(&self, story: impl Future<Output = T>) -> T {
+        let read = async |client: usize| {
+            let sql = format!("SELECT 1 FROM d{}.lists LIMIT 1", client % self.databases().len());
+            loop {
+                self.sleep(self.dice.up_to(millis(400))).await;
+                let Ok(mut session) = self.log_in(client % self.machines().len()).await else { continue };
+                while join!(session.query(&sql), self.sleep(millis(400))).0.is_ok() {}
+            }
+        };
+        tokio::select! {
+            biased;
+            end = story => end,
+            _ = join_all((0..60).map(read)) => unreachable!("they read for ever"),
+        }
+    }
+
     fn mapped_owners(&self) -> Vec<usize> {
         self.machines().filter(|&node| self.role(node).is_some_and(|it| !it.is_spare)).collect()
     }
@@ -197,4 +228,35 @@ pub async fn owners_are_added_for_data_that_outgrows_their_caches(cluster: &Clus
     cluster.await_map(secs(5), |owners| (2..=3).contains(&owners)).await?;
     // Quiet as they are, none may go.
     cluster.expect_no_moves(secs(45)).await
+}
+
+/// It stalls too briefly for the judge. It keeps its lease and its clients, and has neither databases nor payments to decide.
+pub async fn a_late_owner_is_struck_off(cluster: &Cluster) -> Step {
+    let owners = cluster.begin_with_owners().await?;
+    cluster.sleep(secs(2)).await;
+    let sequencer = cluster.sequencer()?;
+    let late = if owners.contains(&sequencer) { sequencer } else { cluster.owner(0).ok_or(Halt::Astray)? };
+    let is_left =
+        async || cluster.sequencer().is_ok_and(|it| it != late) && !cluster.mapped_owners().contains(&late);
+    let watch = async {
+        if !cluster.until(secs(8), is_left).await {
+            return Err(Halt::Wrong("a node that keeps stalling still owns, or is the sequencer".into()));
+        }
+        cluster.await_map(secs(4), |owners| owners == 3).await?;
+        cluster.expect_no_moves(secs(8)).await
+    };
+    let fault = async { join!(watch, stutter(cluster, late, [millis(80), millis(720)], secs(20))).0 };
+    cluster.keep_leases(cluster.amid_reads(fault)).await
+}
+
+/// The spares do not stall, but only because they have little to do.
+pub async fn owners_that_are_late_together_stay(cluster: &Cluster) -> Step {
+    let owners = cluster.begin_with_owners().await?;
+    cluster.sleep(secs(2)).await;
+    let stall = async |node| {
+        cluster.sleep(cluster.dice.up_to(millis(500))).await;
+        stutter(cluster, node, [millis(80), millis(720)], secs(12)).await
+    };
+    let fault = async { join!(cluster.expect_no_moves(secs(12)), join_all(owners.into_iter().map(stall))).0 };
+    cluster.keep_leases(cluster.amid_reads(fault)).await
 }

@@ -1,21 +1,38 @@
-//! The planner, on a cluster whose work is shared evenly among whoever owns.
+//! The planner, on a cluster that follows each map at once.
 
-use protocol::OwnerMap;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use host::Instant;
+use protocol::{IncarnationId, Member, OwnerMap, Roster, Term};
 
 use super::*;
+use crate::rpc::workload::{GroupLoad, Lateness, Report, Workload};
 
-const RULES: Rules = Rules { first_owners: 16, quiet_for: 600 };
+const RULES: Rules = Rules { first_owners: 16, calm_for: 600 };
 
 #[derive(Default)]
 struct Fleet {
     nodes: Vec<Candidate>,
-    named: Option<BTreeSet<NodeId>>,
+    layout: Layout,
     trend: Trend,
-    /// In percent of one node.
+    /// In percent of one node. These are shared evenly among whoever owns.
     load: usize,
     data: usize,
-    late: BTreeSet<NodeId>,
-    maps: Vec<MapReason>,
+    /// Each group's load, which goes to its home. A percent is 100 transactions a second.
+    groups: Vec<f32>,
+    /// By what share of itself each one's load varies from second to second.
+    noise: f32,
+    /// What each node loses to stalls in each second, and how many times as much of it the same work takes.
+    stalls: BTreeMap<u64, u16>,
+    slowness: BTreeMap<u64, f32>,
+    lateness: BTreeMap<NodeId, Lateness>,
+    /// Whether the stalls are waits for a processor that only busy threads have.
+    is_crowded: bool,
+    is_large: bool,
+    sequencer: u64,
+    maps: Vec<Reason>,
+    moves: usize,
+    dice: u64,
 }
 
 impl Fleet {
@@ -25,37 +42,114 @@ impl Fleet {
 
     fn on_machines(nodes: u64, on_each: u64) -> Self {
         let node =
-            |id| Candidate { id: NodeId(id), machine: (id / on_each).to_string().into(), workload: None };
+            |id| Candidate { id: NodeId(id), address: format!("{}:{id}", id / on_each).into(), report: None };
         Self { nodes: (0..nodes).map(node).collect(), ..Self::default() }
     }
 
+    /// With this load in all, by Zipf's law.
+    fn at_month_end(nodes: u64, load: f32) -> Self {
+        let weights = Vec::from_iter((1..=GroupId::COUNT).map(|rank| f32::from(rank).powf(-0.8)));
+        let scale = load / weights.iter().sum::<f32>();
+        Self { groups: weights.iter().map(|it| it * scale).collect(), ..Self::of(nodes) }
+    }
+
+    fn roster(&self) -> Roster {
+        // Hashing needs ids that are spread out.
+        let spread = |id: &NodeId| NodeId(GroupId(id.0 as u16).digest().rotate_left(7));
+        let member = |it: &Candidate| Member {
+            node: spread(&it.id),
+            address: it.address.clone(),
+            cordoned: false,
+            is_on_standby: false,
+            beat_at: Instant::default(),
+        };
+        let layout = Layout {
+            owners: self.layout.owners.as_ref().map(|it| it.iter().map(spread).collect()),
+            late: self.layout.late.iter().map(spread).collect(),
+            places: self.layout.places.iter().map(|(&group, id)| (group, spread(id))).collect(),
+            ..Layout::default()
+        };
+        let live = self.nodes.iter().map(|it| (IncarnationId(it.id.0), member(it))).collect();
+        let map = OwnerMap { number: 1, layout, reasons: BTreeMap::new() };
+        Roster { live, ..Roster::default() }.following(Some(Arc::new(map)))
+    }
+
     fn owners(&self) -> BTreeSet<NodeId> {
-        let ids = || self.nodes.iter().map(|it| it.id);
-        let map = self.named.clone().map(|owners| OwnerMap { number: 1, owners, reason: MapReason::First });
-        let map = map.filter(|it| it.holds_among(ids()));
-        ids().filter(|id| map.as_ref().is_none_or(|it| it.owners.contains(id))).collect()
+        let roster = self.roster();
+        self.nodes.iter().map(|it| it.id).filter(|id| !roster.is_spare(IncarnationId(id.0))).collect()
+    }
+
+    fn homes(&self) -> Vec<u64> {
+        let roster = self.roster();
+        (0..self.groups.len()).map(|it| roster.home_of(GroupId(it as u16), |_| true).unwrap().0).collect()
+    }
+
+    fn loads(&self) -> Vec<u16> {
+        self.nodes.iter().map(|it| it.workload().unwrap().load).collect()
+    }
+
+    fn report(&mut self, owners: &BTreeSet<NodeId>, homes: &[u64]) {
+        let mut groups = BTreeMap::<u64, Vec<_>>::new();
+        for (id, (load, home)) in self.groups.iter().zip(homes).enumerate() {
+            self.dice = self.dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            let load = load * (1.0 + self.noise * ((self.dice >> 40) as f32 / (1 << 23) as f32 - 1.0));
+            let (rate, load) = (100.0 * load, load * self.slowness.get(home).unwrap_or(&1.0));
+            groups.entry(*home).or_default().push(GroupLoad {
+                id: GroupId(id as u16),
+                load,
+                rate,
+                lock_rate: rate / 2.0,
+            });
+        }
+        for node in &mut self.nodes {
+            let share = |sum: usize| if owners.contains(&node.id) { (sum / owners.len()) as u16 } else { 0 };
+            let groups = groups.remove(&node.id.0).unwrap_or_default();
+            let load = (share(self.load) + groups.iter().map(|it| it.load).sum::<f32>() as u16).min(100);
+            let lateness = self.lateness.entry(node.id).or_default();
+            lateness.note(
+                Duration::from_millis(self.stalls.get(&node.id.0).copied().unwrap_or(0).into()),
+                Duration::from_secs(1),
+            );
+            let (fullness, rate, lateness) = (share(self.data), 100 * u32::from(load), *lateness);
+            let workload = Workload {
+                load,
+                busy: load,
+                fullness,
+                rate,
+                groups: share(4096),
+                leaving: 0,
+                lateness,
+                stops: if self.is_crowded { Lateness::default() } else { lateness },
+                outgrows_memory: self.is_large,
+            };
+            let term =
+                (node.id.0 == self.sequencer).then_some(Term { number: 0, sequencer: IncarnationId(0) });
+            node.report = Some(Arc::new(Report { workload, groups, term }));
+        }
     }
 
     /// Returns how many own after so many seconds.
     fn run(&mut self, seconds: u32) -> usize {
+        let (mut owners, mut homes) = (self.owners(), self.homes());
         for _ in 0..seconds {
-            let owners = self.owners();
-            for node in &mut self.nodes {
-                let share =
-                    |sum: usize| if owners.contains(&node.id) { (sum / owners.len()) as u16 } else { 0 };
-                let (load, late_millis) =
-                    (share(self.load).min(100), 40 * u16::from(self.late.contains(&node.id)));
-                let (fullness, groups) = (share(self.data), share(4096));
-                node.workload = Some(Workload { load, busy: load, fullness, groups, late_millis });
-            }
-            let survey = Survey { nodes: &self.nodes, named: self.named.as_ref(), owners: &owners };
-            self.trend = self.trend.after(survey);
-            if let Some((owners, reason)) = plan(survey, &self.trend, RULES) {
-                (self.named, self.trend) = (Some(owners), Trend::default());
-                self.maps.push(reason);
+            self.report(&owners, &homes);
+            let survey = Survey { nodes: &self.nodes, layout: &self.layout, owners: &owners };
+            self.trend.observe(survey);
+            if let Some(plan) = plan(survey, &self.trend, RULES) {
+                self.trend.note(&plan);
+                (self.layout, self.sequencer) =
+                    (plan.layout, plan.sequencer.map_or(self.sequencer, |it| it.0));
+                self.maps.push(plan.reason);
+                let before = std::mem::replace(&mut homes, self.homes());
+                self.moves += before.iter().zip(&homes).filter(|(before, after)| before != after).count();
+                owners = self.owners();
             }
         }
-        self.owners().len()
+        owners.len()
+    }
+
+    fn late(&self) -> Vec<u64> {
+        self.layout.late.iter().map(|it| it.0).collect()
     }
 }
 
@@ -82,7 +176,7 @@ fn a_tenfold_load_has_its_owners_within_seconds_and_a_brief_one_none() {
     assert_eq!(fleet.run(2), 16);
     fleet.load = 4000;
     assert_eq!([3, 3].map(|seconds| fleet.run(seconds)), [40, 100]);
-    assert_eq!(fleet.maps[1..], [MapReason::Busy(100); 2]);
+    assert_eq!(fleet.maps[1..], [Reason::Busy(100), Reason::Busy(100)]);
 }
 
 #[test]
@@ -93,7 +187,7 @@ fn every_steady_load_comes_to_rest_with_room_to_spare() {
         let maps = fleet.maps.len();
         assert!(load / owners <= BUSY && data / owners <= FULL, "{load}, {data} on {owners}");
         assert_eq!((fleet.run(1300), fleet.maps.len()), (owners, maps), "{load}, {data}");
-        assert!(fleet.maps.iter().all(|it| matches!(it, MapReason::First | MapReason::Quiet(_))));
+        assert!(fleet.maps.iter().all(|it| matches!(it, Reason::First | Reason::Quiet(_))));
     }
 }
 
@@ -102,7 +196,7 @@ fn data_that_outgrows_the_caches_gets_more_owners() {
     let mut fleet = Fleet::of(200);
     fleet.run(1);
     fleet.data = 6000;
-    assert_eq!((fleet.run(3), fleet.maps[1]), (100, MapReason::Full(375)));
+    assert_eq!((fleet.run(3), fleet.maps[1].clone()), (100, Reason::Full(375)));
 }
 
 #[test]
@@ -121,7 +215,7 @@ fn an_owners_place_is_kept_for_a_restart_and_then_goes_to_a_prompt_spare() {
     fleet.run(60);
     assert_eq!(fleet.owners(), before);
 
-    fleet.late = [16, 18].map(NodeId).into();
+    fleet.stalls = [(16, 40), (18, 40)].into();
     fleet.nodes.remove(0);
     assert_eq!(fleet.run(30), 16);
     assert_eq!(Vec::from_iter(fleet.owners().difference(&before)), [&NodeId(17)]);
@@ -152,7 +246,7 @@ fn owners_spread_over_machines_that_start_one_after_another() {
     fleet.nodes.extend(later);
     fleet.run(60);
     assert_eq!(BTreeSet::from_iter(fleet.owners().iter().map(|id| id.0 / 4)).len(), 16);
-    assert_eq!(fleet.maps, [MapReason::First, MapReason::SharedMachines]);
+    assert_eq!(fleet.maps, [Reason::First, Reason::SharedMachines]);
 }
 
 #[test]
@@ -161,4 +255,150 @@ fn the_need_counts_the_work_for_clients_too() {
     let gateway = Workload { busy: 40, ..Workload::default() };
     assert_eq!(Need::of([owner, gateway].into_iter()), Need { processors: 3, caches: 3 });
     assert_eq!(Need::of([Workload::default()].into_iter()), Need { processors: 1, caches: 1 });
+}
+
+#[test]
+fn the_fullest_owner_gives_up_a_few_groups_and_then_nothing_moves() {
+    let mut fleet = Fleet { noise: 0.2, ..Fleet::at_month_end(16, 16.0 * 55.0) };
+    let (home, _) = (fleet.homes()[0], fleet.run(1));
+    assert!(fleet.loads().into_iter().max() > Some(75), "{:?}", fleet.loads());
+    fleet.run(14);
+    assert!(fleet.loads().into_iter().max() < Some(69), "{:?}", fleet.loads());
+    assert!(fleet.moves < 100 && fleet.homes()[0] == home, "{} moved", fleet.moves);
+    let (moves, maps) = (fleet.moves, fleet.maps.len());
+    fleet.run(1200);
+    assert!(fleet.moves - moves < 20 && fleet.maps.len() - maps < 5, "{:?}", fleet.maps);
+}
+
+#[test]
+fn an_uneven_load_that_every_owner_can_bear_moves_nothing() {
+    let mut fleet = Fleet::at_month_end(16, 16.0 * 30.0);
+    fleet.run(1200);
+    assert_eq!((fleet.moves, fleet.maps), (0, vec![Reason::Order]));
+}
+
+#[test]
+fn a_slow_machine_gets_less() {
+    let mut fleet = Fleet { slowness: [(2, 2.5)].into(), ..Fleet::at_month_end(4, 4.0 * 35.0) };
+    fleet.run(20);
+    assert!(fleet.loads().iter().all(|&load| usize::from(load) <= BUSY), "{:?}", fleet.loads());
+}
+
+#[test]
+fn a_group_that_fills_its_owner_stays_there_alone() {
+    let mut fleet = Fleet { groups: vec![0.5; 60], ..Fleet::of(4) };
+    fleet.groups[0] = 90.0;
+    let home = fleet.homes()[0];
+    fleet.run(5);
+    assert_eq!(
+        Vec::from_iter(fleet.homes().iter().enumerate().filter(|it| *it.1 == home).map(|it| it.0)),
+        [0]
+    );
+    let moves = fleet.moves;
+    fleet.run(1300);
+    assert_eq!(fleet.moves, moves);
+}
+
+#[test]
+fn the_order_of_locks_follows_their_rates() {
+    let mut fleet = Fleet::at_month_end(16, 16.0 * 30.0);
+    let first_two = |fleet: &Fleet| [0, 1].map(|it| fleet.layout.lock_order[&GroupId(it)]);
+    fleet.run(4);
+    assert!(first_two(&fleet)[0] > first_two(&fleet)[1]);
+    fleet.groups.swap(0, 1);
+    fleet.run(4);
+    assert!(first_two(&fleet)[0] < first_two(&fleet)[1]);
+}
+
+#[test]
+fn a_late_owner_and_sequencer_is_struck_off_until_it_has_long_been_steady() {
+    let mut fleet = Fleet { load: 8 * 30, stalls: [(0, 200)].into(), ..Fleet::of(8) };
+    assert_eq!([2, 1].map(|seconds| fleet.run(seconds)), [8, 7]);
+    assert_eq!((fleet.late(), fleet.sequencer), (vec![0], 1));
+    assert_eq!((fleet.run(1200), fleet.maps.len()), (7, 1));
+    fleet.stalls.clear();
+    assert_eq!([600, 100].map(|seconds| fleet.run(seconds)), [7, 8]);
+}
+
+#[test]
+fn one_pause_or_an_idle_cluster_strikes_off_nobody() {
+    let mut fleet = Fleet { load: 8 * 30, stalls: [(3, 20_000)].into(), ..Fleet::of(8) };
+    fleet.run(1);
+    fleet.stalls.clear();
+    fleet.run(100);
+    (fleet.load, fleet.stalls) = (0, [(3, 200)].into());
+    assert_eq!((fleet.run(100), fleet.maps), (8, vec![]));
+}
+
+#[test]
+fn when_all_are_late_together_nothing_moves() {
+    let mut fleet = Fleet { load: 16 * 30, ..Fleet::of(40) };
+    fleet.run(60);
+    // One is a second ahead of the rest, and the spares have too little to do to notice.
+    fleet.stalls = [(0, 150)].into();
+    fleet.run(1);
+    fleet.stalls = (0..16).map(|node| (node, 150 - 4 * node as u16)).collect();
+    fleet.run(1200);
+    assert_eq!(fleet.late(), [0; 0]);
+    assert!(fleet.owners().iter().all(|it| it.0 < 16) && fleet.sequencer >= 16, "{:?}", fleet.maps);
+}
+
+#[test]
+fn the_latest_go_first_for_as_long_as_the_rest_have_room() {
+    let stalls = (0..8).map(|node| (node, 60 + 10 * node as u16)).collect();
+    let mut fleet = Fleet { load: 11 * 60, stalls, ..Fleet::of(16) };
+    assert_eq!((fleet.run(300), fleet.late()), (11, vec![3, 4, 5, 6, 7]));
+    fleet.load = 11 * 70;
+    assert_eq!(fleet.run(300), 11);
+    fleet.load = 11 * 85;
+    assert_eq!((fleet.run(300), fleet.late()), (13, vec![5, 6, 7]));
+}
+
+#[test]
+fn a_steady_spare_takes_the_place_of_a_late_owner_that_is_needed() {
+    let mut fleet = Fleet { load: 16 * 39, stalls: [(16, 90)].into(), ..Fleet::of(18) };
+    fleet.run(10);
+    fleet.stalls.insert(5, 90);
+    assert_eq!((fleet.run(3), fleet.late()), (16, vec![5]));
+    assert!(fleet.owners().contains(&NodeId(17)));
+}
+
+#[test]
+fn the_busiest_groups_and_the_sequencer_go_to_the_steadiest() {
+    let mut fleet = Fleet::at_month_end(8, 8.0 * 30.0);
+    let home = fleet.homes()[0];
+    let steadiest = [(home + 1) % 8, (home + 2) % 8];
+    fleet.stalls = (0..8).map(|node| (node, if steadiest.contains(&node) { 0 } else { 8 })).collect();
+    fleet.sequencer = home;
+    assert_eq!(fleet.run(1300), 8);
+    assert!(steadiest.contains(&fleet.homes()[0]) && steadiest.contains(&fleet.sequencer));
+    assert!(fleet.moves <= 8, "{:?}", fleet.maps);
+}
+
+/// These are the figures of a dozen virtual machines, each of whose processors was withheld for some milliseconds at a time.
+#[test]
+fn many_short_stalls_count_as_much_as_one_long_one() {
+    let stalls = (0..).zip([0, 0, 39, 0, 2, 1, 2, 0, 5, 7, 1, 4]).collect();
+    let mut fleet = Fleet { stalls, ..Fleet::at_month_end(12, 12.0 * 35.0) };
+    assert_eq!((fleet.run(10), fleet.late()), (11, vec![2]));
+    assert_eq!(fleet.run(1200), 11);
+}
+
+#[test]
+fn nodes_on_one_machine_must_differ_by_far_more() {
+    let mut fleet = Fleet { load: 8 * 30, stalls: [(0, 80), (1, 200)].into(), ..Fleet::on_machines(8, 8) };
+    fleet.is_crowded = true;
+    assert_eq!(fleet.run(100), 8);
+    fleet.is_crowded = false;
+    assert_eq!((fleet.run(100), fleet.late()), (7, vec![1]));
+}
+
+#[test]
+fn data_beyond_memory_leaves_its_warm_disk_only_for_a_great_gain() {
+    let mut fleet = Fleet { is_large: true, ..Fleet::at_month_end(8, 8.0 * 30.0) };
+    let home = fleet.homes()[0];
+    fleet.stalls.insert(home, 60);
+    assert_eq!((fleet.run(100), fleet.moves), (8, 0));
+    fleet.stalls.insert(home, 200);
+    assert_eq!(fleet.run(3), 7);
 }

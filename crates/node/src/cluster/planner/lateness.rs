@@ -1,0 +1,158 @@
+//! Keeping the databases and the sequencer off nodes that stall.
+//!
+//! Lateness counts only beside that of the other owners. So when all are late together nothing moves, and when several are,
+//! the worst go first, for as long as the rest have room. Spares are no measure, since a node with little to do is seldom late.
+
+use std::collections::BTreeSet;
+
+use protocol::NodeId;
+
+use super::{
+    BUSY, Candidate, FULL, LASTS, PATIENCE, Plan, Reason, Rules, SATURATED, Survey, Totals, Trend,
+    owners::{Choice, needed},
+};
+use crate::rpc::workload::{Lateness, Workload};
+
+/// A node is late if it loses the first in most seconds, or the second on average. Among a dozen virtual machines, the best
+/// lost 0.1 ms a second, most lost 1 to 10, and the worst lost 15 to 50.
+const LATE_MILLIS: f32 = 40.0;
+const LATE_ON_AVERAGE: f32 = 12.0;
+/// Only so much counts if the node's data would be cold elsewhere. Likewise among nodes that share a machine, where the
+/// busier wait longer for its processors, and so only what stops a node whole can tell them apart.
+const VERY_LATE_MILLIS: f32 = 100.0;
+/// Below this mean, a node is steady enough even for what all payments wait for.
+const STEADY_MILLIS: f32 = 3.0;
+/// It must also be so many times as late as those that would get its work.
+const MARGIN: f32 = 3.0;
+/// A cluster with fewer transactions a second has few that meet a stall, and moves nothing for that.
+pub const LEAST_RATE: u32 = 100;
+
+/// The lateness of a steady owner: one that a third of the others are no later than.
+#[derive(Clone, Copy)]
+struct Standard {
+    recent: f32,
+    mean: f32,
+    is_of_neighbours: bool,
+}
+
+impl Standard {
+    fn beside(survey: Survey, node: &Candidate) -> Option<Self> {
+        let others = survey.reports().filter(|(it, _)| it.id != node.id);
+        // Where there is hardly another owner, the spares must do.
+        let others = others.filter(|(it, _)| survey.owners.len() < 3 || survey.owners.contains(&it.id));
+        let is_of_neighbours = others.clone().all(|(it, _)| it.machine() == node.machine());
+        let third = |measure: fn(Lateness) -> f32| {
+            let all = others
+                .clone()
+                .map(|(_, it)| if is_of_neighbours { it.workload.stops } else { it.workload.lateness });
+            let mut all = Vec::from_iter(all.map(measure));
+            all.sort_by(f32::total_cmp);
+            all.get(all.len() / 3).copied()
+        };
+        // Trouble that comes to all at once shows in this a second before it shows in anyone's recent lateness.
+        Some(Self { recent: third(|it| it.reached_in(2))?, mean: third(|it| it.mean)?, is_of_neighbours })
+    }
+
+    /// With `share` of the usual limits.
+    fn is_missed_by(self, node: Workload, share: f32) -> bool {
+        let it = if self.is_of_neighbours { node.stops } else { node.lateness };
+        if self.is_of_neighbours || node.outgrows_memory {
+            return it.recent() >= share * VERY_LATE_MILLIS.max(MARGIN * self.recent);
+        }
+        it.recent() >= share * LATE_MILLIS.max(MARGIN * self.recent)
+            || it.lasting() >= share * LATE_ON_AVERAGE.max(MARGIN * self.mean)
+    }
+}
+
+/// Whether it is well short of being late.
+pub fn is_steady(survey: Survey, node: &Candidate) -> bool {
+    let both = Standard::beside(survey, node).zip(node.workload());
+    both.is_none_or(|(standard, it)| !standard.is_missed_by(it, 0.5))
+}
+
+pub fn is_much_steadier(one: &Candidate, than: &Candidate) -> bool {
+    let Some((its, theirs)) = one.workload().zip(than.workload()) else { return false };
+    let worst = its.lateness.mean.max(its.lateness.reached_in(2));
+    one.machine() != than.machine() && theirs.lateness.lasting() >= STEADY_MILLIS.max(MARGIN * worst)
+}
+
+/// No spare takes a late owner's place unless the load needs one. Its groups then go to the heirs that are warm for them.
+pub fn strike_off(survey: Survey, totals: Totals) -> Option<Plan> {
+    let named =
+        survey.owners_reports().filter(|(it, _)| survey.layout.names(it.id) && survey.rate() >= LEAST_RATE);
+    let named = named.filter(|(_, it)| it.workload.lateness.usual() >= LATE_ON_AVERAGE);
+    let mut late = Vec::from_iter(named.filter_map(|(node, report)| {
+        let (standard, lateness) = (Standard::beside(survey, node)?, report.workload.lateness);
+        standard.is_missed_by(report.workload, 1.0).then_some((
+            node,
+            lateness.usual(),
+            standard.recent.max(standard.mean),
+        ))
+    }));
+    late.sort_by(|one, other| other.1.total_cmp(&one.1));
+    let &(_, _, others) = late.first()?;
+    let is_fit = |it: &&Candidate| {
+        !survey.owners.contains(&it.id)
+            && !survey.layout.late.contains(&it.id)
+            && it.report.is_some()
+            && is_steady(survey, it)
+    };
+    let spares = Vec::from_iter(survey.nodes.iter().filter(is_fit));
+    let fewest = totals.load.div_ceil(BUSY).max(totals.fullness.div_ceil(FULL)).max(1);
+    // A map that leaves out most nodes must list its owners, which would keep nodes that join from owning.
+    let fewest =
+        if survey.layout.owners.is_none() { fewest.max(survey.nodes.len().div_ceil(2)) } else { fewest };
+    late.truncate((totals.owners + spares.len()).saturating_sub(fewest));
+
+    let (mut layout, struck) =
+        (survey.layout.clone(), BTreeSet::from_iter(late.iter().map(|(it, ..)| it.id)));
+    layout.late.extend(&struck);
+    if let Some(named) = &mut layout.owners {
+        let stay = survey.owners_reports().map(|(it, _)| it).filter(|it| !struck.contains(&it.id));
+        let owners = &*named - &struck;
+        let count =
+            owners.len() + needed(totals).min(totals.owners).saturating_sub(totals.owners - struck.len());
+        *named = Choice { nodes: stay.chain(spares).collect(), owners }.resize(count).owners;
+    }
+    let nodes = Vec::from_iter(late.iter().map(|(it, millis, _)| (it.address.clone(), *millis as u16)));
+    (!nodes.is_empty()).then(|| Plan::new(layout, Reason::Late { nodes, others: others as u16 }))
+}
+
+/// Those that have long been steady may own again. So must the least late, if the owners cannot do without.
+pub fn take_back(survey: Survey, totals: Totals, trend: &Trend, rules: Rules) -> Option<Plan> {
+    let mut layout = survey.layout.clone();
+    layout.late.retain(|id| trend.steady_for.get(id).is_none_or(|&seconds| seconds < rules.calm_for));
+    if layout.late != survey.layout.late {
+        return Some(Plan::new(layout, Reason::Steady));
+    }
+    let short =
+        totals.load.div_ceil(SATURATED).max(totals.fullness.div_ceil(100)).saturating_sub(totals.owners);
+    let mut late = Vec::from_iter(survey.nodes.iter().filter(|it| layout.late.contains(&it.id)));
+    if short == 0 || late.is_empty() || trend.pressed_for < LASTS {
+        return None;
+    }
+    late.sort_by_key(|it| it.unsteadiness());
+    for node in late.into_iter().take(short) {
+        layout.late.remove(&node.id);
+        layout.owners.iter_mut().for_each(|owners| _ = owners.insert(node.id));
+    }
+    Some(Plan::new(layout, Reason::Needed))
+}
+
+/// Every payment waits for the sequencer. It needs no data, so a spare will do.
+pub fn steadier_sequencer(survey: Survey, next: Option<&Plan>, trend: &Trend) -> Option<(NodeId, Reason)> {
+    let late = &next.map_or(survey.layout, |it| &it.layout).late;
+    let (sequencer, report) =
+        survey.reports().filter(|(_, it)| it.term.is_some()).max_by_key(|(_, it)| it.term)?;
+    let others = survey.reports().filter(|(it, _)| it.id != sequencer.id && !late.contains(&it.id));
+    let (best, its) = others.min_by_key(|(it, report)| (it.unsteadiness(), report.workload.busy))?;
+    let [ours, theirs] = [report, its].map(|it| it.workload.lateness);
+    let has_lasted = |seconds| trend.sequenced_for.is_none_or(|it| it >= seconds);
+    let is_late = Standard::beside(survey, sequencer)?.is_missed_by(report.workload, 1.0);
+    let should_move =
+        is_late && has_lasted(2 * LASTS) || is_much_steadier(best, sequencer) && has_lasted(2 * PATIENCE);
+    (should_move && survey.rate() >= LEAST_RATE).then(|| {
+        let [millis, others] = [ours, theirs].map(|it| it.usual() as u16);
+        (best.id, Reason::UnsteadySequencer { node: sequencer.address.clone(), millis, others })
+    })
+}

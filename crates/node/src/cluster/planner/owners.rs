@@ -1,0 +1,127 @@
+//! How many nodes own, and which. They are added within seconds, and removed slowly.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use protocol::{Layout, NodeId};
+use serde::Serialize;
+
+use super::{BUSY, Candidate, FULL, LASTS, PATIENCE, Plan, Reason, Rules, Survey, Totals, Trend};
+use crate::rpc::workload::Workload;
+
+/// When owners are added, they are as many as bring their mean load and fullness to these percentages.
+const LOAD_AIM: usize = 40;
+const FULLNESS_AIM: usize = 60;
+/// Owners that are less busy than this are quiet. One of two can then go, and the other is not busy.
+const QUIET: usize = 25;
+
+/// How many nodes the load needs, for the work of owners and of clients alike, and how many would have room in their caches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Need {
+    pub processors: usize,
+    pub caches: usize,
+}
+
+impl Need {
+    pub fn of(workloads: impl Iterator<Item = Workload> + Clone) -> Self {
+        let need = |share: fn(Workload) -> u16, aim| {
+            workloads.clone().map(|it| usize::from(share(it))).sum::<usize>().div_ceil(aim).max(1)
+        };
+        Self {
+            processors: need(|it| it.busy.max(it.load), LOAD_AIM),
+            caches: need(|it| it.fullness, FULLNESS_AIM),
+        }
+    }
+}
+
+/// Why there are too few owners, if there are.
+pub fn pressure(totals: Totals) -> Option<Reason> {
+    if totals.load > BUSY * totals.owners {
+        Some(Reason::Busy(totals.mean(totals.load)))
+    } else if totals.fullness > FULL * totals.owners {
+        Some(Reason::Full(totals.mean(totals.fullness)))
+    } else {
+        None
+    }
+}
+
+pub fn needed(totals: Totals) -> usize {
+    totals.load.div_ceil(LOAD_AIM).max(totals.fullness.div_ceil(FULLNESS_AIM)).max(1)
+}
+
+pub fn is_quiet(totals: Totals) -> bool {
+    totals.has_all && totals.busy < QUIET * totals.owners && needed(totals) < totals.owners
+}
+
+pub fn resize(survey: Survey, totals: Totals, trend: &Trend, rules: Rules) -> Option<Plan> {
+    let named = survey.layout.owners.as_ref();
+    let kept =
+        BTreeSet::from_iter(named.into_iter().flatten().copied().filter(|&id| survey.node(id).is_some()));
+    let nodes = Vec::from_iter(survey.nodes.iter().filter(|it| !survey.layout.late.contains(&it.id)));
+
+    let (count, reason) = if named.is_none() && nodes.len() > rules.first_owners {
+        // Where there is much to move, as after an upgrade, it moves a little at a time.
+        let is_much = totals.fullness > 100;
+        (if is_much { totals.owners } else { needed(totals).max(rules.first_owners) }, Reason::First)
+    } else if let Some(reason) = pressure(totals).filter(|_| trend.pressed_for >= LASTS) {
+        // Without a list, every node owns already.
+        (needed(totals).max(named?.len()), reason)
+    } else if is_quiet(totals) && trend.quiet_for >= rules.calm_for {
+        let now = named.map_or(totals.owners, |named| named.len().min(totals.owners));
+        (needed(totals).max(now - now.div_ceil(8).min(now)), Reason::Quiet(totals.mean(totals.busy)))
+    } else if trend.absent_for.values().any(|&seconds| seconds >= PATIENCE) && kept.len() < nodes.len() {
+        (named?.len(), Reason::Absent)
+    } else if named == Some(&kept) {
+        (kept.len(), Reason::SharedMachines)
+    } else {
+        return None;
+    };
+    let owners = Choice { nodes, owners: kept }.resize(count).spread().owners;
+    (named != Some(&owners))
+        .then(|| Plan::new(Layout { owners: Some(owners), ..survey.layout.clone() }, reason))
+}
+
+pub struct Choice<'a> {
+    pub nodes: Vec<&'a Candidate>,
+    pub owners: BTreeSet<NodeId>,
+}
+
+impl Choice<'_> {
+    /// The spare that would make the best owner, and the worst owner. Each comes with the number of other owners on its machine.
+    fn best_and_worst(&self) -> [Option<(usize, NodeId)>; 2] {
+        let mut on_machine = BTreeMap::<&str, usize>::new();
+        let (owners, spares): (Vec<&Candidate>, Vec<_>) =
+            self.nodes.iter().partition(|it| self.owners.contains(&it.id));
+        owners.iter().for_each(|it| *on_machine.entry(it.machine()).or_default() += 1);
+        let rank = |it: &Candidate| {
+            let neighbours =
+                on_machine.get(it.machine()).unwrap_or(&0) - usize::from(self.owners.contains(&it.id));
+            (neighbours, it.unsteadiness(), Reverse(it.workload().map(|it| it.groups)), it.id)
+        };
+        let ends = [spares.into_iter().map(rank).min(), owners.into_iter().map(rank).max()];
+        ends.map(|end| end.map(|(neighbours, .., id)| (neighbours, id)))
+    }
+
+    pub fn resize(mut self, count: usize) -> Self {
+        loop {
+            match self.best_and_worst() {
+                [Some((_, best)), _] if self.owners.len() < count => self.owners.insert(best),
+                [_, Some((_, worst))] if self.owners.len() > count => self.owners.remove(&worst),
+                _ => return self,
+            };
+        }
+    }
+
+    /// Each exchange makes the machines more even, so there is an end to them.
+    fn spread(mut self) -> Self {
+        while let [Some((few, best)), Some((many, worst))] = self.best_and_worst()
+            && few < many
+        {
+            self.owners.remove(&worst);
+            self.owners.insert(best);
+        }
+        self
+    }
+}
