@@ -4,7 +4,7 @@ groups:
   - name: bucketbound
     rules:
       - alert: BucketboundNodeIsNotReady
-        expr: bucketbound_ready == 0
+        expr: bucketbound_ready == 0 unless on (job) max by (job) (bucketbound_standby_lag_seconds) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -37,6 +37,13 @@ groups:
         annotations:
           summary: A node's writes to the bucket are not being answered.
           description: On one node, check its network. On all, check the bucket and the credentials.
+      - alert: BucketboundStandbyLags
+        expr: max by (job) (bucketbound_standby_lag_seconds) > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A standby is falling behind its primary.
+          description: Its status says whether ship is late, or its own nodes.
       - alert: BucketboundBucketFails
         expr: rate(bucketbound_bucket_troubles_total{kind="failed"}[5m]) > 1
         for: 5m

@@ -154,6 +154,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [Sharing a node among tenants](sharing-a-node.md) | current |
 | security | [The front door: strangers, dismissed roles and stored limits](the-front-door.md) | current |
 | security | [TLS between nodes, with one raw key in the bucket](tls-between-nodes.md) | current |
+| operations | [A standby gets windows of deltas, and its own nodes apply them](a-standby.md) | current |
 | operations | [Importing from PostgreSQL](importing-from-postgres.md) | current |
 | operations | [Migrating 40,000 databases, with a ledger in each and no lock](migrating-the-fleet.md) | current |
 | operations | [Tools for being on call](tools-for-being-on-call.md) | current |

@@ -88,11 +88,29 @@ pub(crate) fn is_damaged(bytes: &[u8]) -> bool {
 
 /// `key` only names the object in an error.
 pub fn unwrap<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> Result<T, Corrupt> {
+    postcard::from_bytes(&padded(key, bytes)?).map_err(|error| Corrupt::new(key, error))
+}
+
+/// For a value that has gained a field. Until that is used, the bytes are those of the earlier formats.
+pub fn wrap_with<T: Serialize, Added: Serialize + Default + PartialEq>(value: &T, added: &Added) -> Bytes {
+    if *added == Added::default() { wrap(value) } else { wrap(&(value, added)) }
+}
+
+pub fn unwrap_with<T: DeserializeOwned, Added: DeserializeOwned + Default>(
+    key: &str,
+    bytes: &[u8],
+) -> Result<(T, Added), Corrupt> {
+    let (plain, corrupt) = (padded(key, bytes)?, |error| Corrupt::new(key, error));
+    let (value, rest) = postcard::take_from_bytes(&plain).map_err(corrupt)?;
+    Ok((value, if rest.is_empty() { Added::default() } else { postcard::from_bytes(rest).map_err(corrupt)? }))
+}
+
+fn padded(key: &str, bytes: &[u8]) -> Result<Vec<u8>, Corrupt> {
     let mut plain = inflate(key, bytes)?;
     if is_outdated(bytes) {
         plain.extend(PADDING);
     }
-    postcard::from_bytes(&plain).map_err(|error| Corrupt::new(key, error))
+    Ok(plain)
 }
 
 pub fn format_of(sound: &[u8]) -> u8 {
@@ -159,6 +177,14 @@ mod tests {
         let sum = xxh3_64(&old[HEADER..]).to_le_bytes();
         old[4..HEADER].copy_from_slice(&sum);
         assert_eq!(unwrap("key", &old), Ok((7u64, Vec::<u8>::new())));
+    }
+
+    #[test]
+    fn an_added_field_changes_no_byte_until_it_is_used() {
+        assert_eq!(wrap_with(&7u64, &false), wrap(&7u64));
+        for added in [false, true] {
+            assert_eq!(unwrap_with("key", &wrap_with(&7u64, &added)), Ok((7u64, added)));
+        }
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! The command line: one module per command, and what every command needs from its process.
 //!
 //! The `lab` feature, which is on by default, adds the commands that try a cluster out. Without it the
-//! binary has only `node`, `check-bucket`, `status`, `upgrade`, `verify`, `export`, `backup`, `promote`, `import`, `migrate` and `query`, and no fault can be injected
+//! binary has only `node`, `check-bucket`, `status`, `upgrade`, `verify`, `export`, `backup`, `ship`, `promote`, `import`, `migrate` and `query`, and no fault can be injected
 //! into it.
 
 mod adoption;
@@ -31,6 +31,8 @@ mod process;
 mod progress;
 mod promote;
 mod query;
+mod route;
+mod ship;
 mod status;
 mod upgrade;
 mod verify;
@@ -86,7 +88,9 @@ enum Command {
     Query(query::Args),
     /// Copy one moment of a running cluster to another bucket. Only what has changed is copied again
     Backup(backup::Args),
-    /// Make a backup a cluster, so that nodes can start on it. It then takes no more backups
+    /// Keep a standby in another bucket a few seconds behind a running cluster, until this is stopped
+    Ship(ship::Args),
+    /// Make a backup or a standby a cluster that takes clients. Nothing more is then copied to it
     Promote(promote::Args),
     /// Serve a local S3-compatible bucket, with S3's latency and limits
     #[cfg(feature = "lab")]
@@ -119,6 +123,7 @@ impl Command {
             Self::Upgrade(args) => upgrade::run(args).await,
             Self::Verify(args) => verify::run(args).await,
             Self::Backup(args) => backup::run(args).await,
+            Self::Ship(args) => ship::run(args).await,
             Self::Promote(args) => promote::run(args).await,
             Self::Export(args) => export::run(args).await,
             Self::Import(args) => import::run(args).await,

@@ -131,7 +131,8 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
     );
 
     let bucket = args.location.open(&host)?.with_resends(!args.no_resends);
-    let key = open_cluster(&host, &args.location, &bucket).await.context("refusing this bucket")?;
+    let (key, is_standby) =
+        open_cluster(&host, &args.location, &bucket).await.context("refusing this bucket")?;
     let advertise = args.advertise.unwrap_or_else(|| peers.address().to_string());
     let writers = Writers::join(&host, &bucket, &advertise);
     let config = Config {
@@ -149,6 +150,7 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
             ..front::Config::default()
         },
         tuning,
+        is_standby,
     };
     let network = Arc::new(SecureNetwork::new(&host, peers, &key, writers));
     let node = server::start(host, bucket, network, config).await;
@@ -235,11 +237,15 @@ impl Args {
     }
 }
 
-/// A backup is refused before anything is written to it.
-async fn open_cluster(host: &Host, location: &Location, bucket: &Bucket) -> anyhow::Result<ClusterKey> {
+/// A backup is refused before anything is written to it. This also says whether it is a standby.
+async fn open_cluster(
+    host: &Host,
+    location: &Location,
+    bucket: &Bucket,
+) -> anyhow::Result<(ClusterKey, bool)> {
     let target = Target::new(host, bucket);
     bucket.first_answer(target.standing()).await.map_err(anyhow::Error::msg)??.expect_cluster()?;
     let key = adoption::adopt(host, location, bucket).await?;
-    tokio::join!(target.prepare_to_serve(), Identity::keep(location, bucket, &key)).0?;
-    Ok(key)
+    let is_standby = tokio::join!(target.prepare_to_serve(), Identity::keep(location, bucket, &key)).0?;
+    Ok((key, is_standby))
 }

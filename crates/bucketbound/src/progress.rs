@@ -22,3 +22,11 @@ pub fn bar(label: &'static str, unit: &str, length: u64) -> ProgressBar {
     }
     bar
 }
+
+/// For work that says how much of it is done, and of how much.
+pub fn counting(bar: &ProgressBar) -> impl Fn(u64, u64) {
+    |done, total| {
+        bar.set_length(total);
+        bar.set_position(done);
+    }
+}

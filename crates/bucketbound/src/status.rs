@@ -6,10 +6,13 @@ use anyhow::Context;
 use bucket::{Bucket, ClassReport};
 use host::Host;
 use node::{Need, NodeStatus, Role, Target};
-use protocol::{Clock, Directory, Retention, ShardId, Tuning};
+use protocol::{Clock, Directory, Retention, ShardId, Timestamp, Tuning};
 use serde_json::json;
 
-use crate::location::{Location, visitor};
+use crate::{
+    location::{Location, visitor},
+    promote::spell,
+};
 
 /// A healthy decision takes two bucket round trips. Shorter waits are not worth a line.
 const LONG_DOUBT_MS: u64 = 1000;
@@ -43,13 +46,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         nodes.sort_by(|one, other| one.0.cmp(&other.0));
         if let Some(name) = &args.database {
             return show_database(&bucket, &nodes, name, args.json).await;
-        } else if args.json {
+        }
+        let standby = Standby::read(&host, &bucket).await?;
+        standby.iter().filter(|_| !args.json).for_each(Standby::show);
+        if args.json {
             let entries = nodes.iter().map(|(address, status)| json!({"address": address, "status": status}));
             let dollars: f64 = answering(&nodes).map(|node| node.requests.dollars()).sum();
             let history = History::read(&host, &bucket, &nodes).await?;
             println!(
                 "{:#}",
-                json!({"nodes": entries.collect::<Vec<_>>(), "dollars": dollars, "history": history, "map": map})
+                json!({"nodes": entries.collect::<Vec<_>>(), "dollars": dollars, "history": history, "map": map, "standby": standby})
             );
         } else if nodes.is_empty() {
             if let Err(why) = Target::new(&host, &bucket).standing().await?.expect_cluster() {
@@ -275,6 +281,45 @@ impl MapStatus {
         }
         let Need { processors, caches } = self.nodes_needed;
         println!("Nodes needed: {processors} for the load, and {caches} to cache the open databases.");
+    }
+}
+
+/// How far behind a standby is, by this machine's clock.
+#[derive(serde::Serialize)]
+struct Standby {
+    /// The moment that a promotion would give.
+    shipped: String,
+    shipped_lag_seconds: f64,
+    /// Its nodes have yet to apply what came after this.
+    applied: String,
+    applied_lag_seconds: f64,
+    is_being_promoted: bool,
+}
+
+impl Standby {
+    async fn read(host: &Host, bucket: &Bucket) -> anyhow::Result<Option<Self>> {
+        let Some(windows) = Target::new(host, bucket).windows().await? else { return Ok(None) };
+        let (applied, shipped) = (windows.backlog().await?.applied, windows.newest().await?);
+        let lag = |moment| Timestamp::from_micros(host.wall_micros()).since(moment).as_secs_f64();
+        Ok(Some(Self {
+            shipped: spell(shipped.through),
+            shipped_lag_seconds: lag(shipped.through),
+            applied: spell(applied.through),
+            applied_lag_seconds: lag(applied.through),
+            is_being_promoted: shipped.is_final,
+        }))
+    }
+
+    fn show(&self) {
+        let Self { shipped, shipped_lag_seconds, applied, applied_lag_seconds, .. } = self;
+        println!(
+            "This is a standby. It has been shipped up to {shipped}, which is {shipped_lag_seconds:.1} s ago."
+        );
+        println!("Its nodes have applied up to {applied}, which is {applied_lag_seconds:.1} s ago.");
+        if self.is_being_promoted {
+            println!("It has been promoted, and takes clients once they have applied the rest.");
+        }
+        println!();
     }
 }
 

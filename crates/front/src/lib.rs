@@ -244,6 +244,11 @@ impl Front {
         self.registry.drain(self.host.now() + DRAIN_GRACE);
     }
 
+    /// A standby refuses every login.
+    pub fn set_standby(&self, is_standby: bool) {
+        self.registry.is_standby.store(is_standby, std::sync::atomic::Ordering::SeqCst);
+    }
+
     /// Takes connections again after [`Front::turn_away`].
     pub fn reopen(&self) {
         self.registry.reopen();

@@ -35,6 +35,7 @@ pub struct Registry {
     seated: Mutex<Seated>,
     /// When sessions inside a transaction have had their time, in nanoseconds. Zero unless draining.
     draining: AtomicU64,
+    pub is_standby: std::sync::atomic::AtomicBool,
     left: Notify,
     pub waits: crate::waits::Waits,
     pub statistics: crate::statistics::Statistics,
@@ -241,6 +242,7 @@ impl Registry {
             limit,
             seated: Mutex::default(),
             draining: AtomicU64::new(0),
+            is_standby: false.into(),
             left: Notify::new(),
             waits: Default::default(),
             statistics: Default::default(),
@@ -251,6 +253,11 @@ impl Registry {
     pub fn check_open(&self) -> Result<()> {
         if self.draining().is_some() {
             fail!(CANNOT_CONNECT_NOW, "this node is shutting down, or cut off from its peers");
+        } else if self.is_standby.load(std::sync::atomic::Ordering::SeqCst) {
+            fail!(
+                CANNOT_CONNECT_NOW,
+                "this cluster is a standby, and takes clients once it has been promoted"
+            );
         }
         Ok(())
     }

@@ -14,6 +14,8 @@ pub struct Config {
     pub disk_cache: Option<(PathBuf, Option<u64>)>,
     pub front: front::Config,
     pub tuning: Tuning,
+    /// What [`Target::prepare_to_serve`](crate::Target::prepare_to_serve) has said.
+    pub is_standby: bool,
 }
 
 impl Config {

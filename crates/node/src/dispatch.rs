@@ -87,6 +87,10 @@ impl Handler for Incarnation {
                 Box::pin(std::future::ready(plain(Ok(Reply::Done))))
             }
             Request::Moment => Box::pin(async move {
+                // The present of a standby may hold half of a payment.
+                if let Err(cause) = self.shared.expect_primary() {
+                    return plain(Err(cause.into()));
+                }
                 plain(self.timekeeper.fix_present().await.map(|(now, period)| Reply::Moment(now, period)))
             }),
             Request::Confirm => Box::pin(async move {
@@ -130,6 +134,14 @@ impl Handler for Incarnation {
                         .unless_canceled(&cancel.unwrap_or_default(), self.feeder.of_groups(*asked))
                         .await,
                 )
+            }),
+            Request::Ship(after, span) => Box::pin(async move {
+                let gathered = crate::gateway::shipment::gather(self, after, span);
+                plain(self.health.unless_canceled(&cancel.unwrap_or_default(), gathered).await)
+            }),
+            Request::Deltas(asked) => Box::pin(async move {
+                let gathered = self.feeder.deltas_of_groups(*asked);
+                plain(self.health.unless_canceled(&cancel.unwrap_or_default(), gathered).await)
             }),
             Request::Capture => Box::pin(async move {
                 plain(self.timekeeper.consult(self.capture.heed_newest()).await.map(|()| Reply::Done))
@@ -314,7 +326,8 @@ impl Incarnation {
             return Response { result, heat: shard.map(|shard| shard.heat()) };
         }
         let shard = shard.expect("only a plan goes on without its shard");
-        let may_commit = !task.is_repeatable() && !matches!(task, Task::Step { .. });
+        let may_commit =
+            !task.is_repeatable() && !matches!(task, Task::Step { .. }) || matches!(task, Task::Apply(_));
         // They are boxed to keep this future small.
         let result = match task {
             // Requests that a cut held up arrive long after their caller left, and nobody would release these locks.
@@ -380,6 +393,7 @@ impl Incarnation {
                 )
                 .await
             }
+            Task::Apply(run) => Box::pin(self.applier.apply(&shard, &run)).await,
             Task::Revision => Ok(Reply::Revision(shard.revision())),
             Task::Exists => Box::pin(self.local.exists(&shard)).await,
             Task::Snapshot { fresh } => Box::pin(self.snapshotter.snapshot_on_request(&shard, fresh)).await,

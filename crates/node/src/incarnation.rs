@@ -43,6 +43,7 @@ use crate::{
         standby::Standbys, unowned::UnownedGroups, uploads::Uploads, write::Writer,
     },
     shared::{Context, Shared},
+    shipping::{applier::Applier, follower::Follower},
     txn::{
         catalog::Catalog,
         changes::Feeder,
@@ -108,6 +109,8 @@ pub struct Incarnation {
     pub copies: Arc<Copies>,
     pub lending: Arc<Lending>,
     pub views: Arc<Views>,
+    pub follower: Arc<Follower>,
+    pub applier: Applier,
 }
 
 impl Incarnation {
@@ -220,6 +223,8 @@ impl Incarnation {
             standbys: Standbys::new(cx, &peers, &shards),
             feeder: Feeder::new(cx, &health, &prover, &shards, &past),
             capture: Capture::new(cx, &shards),
+            follower: Follower::new(cx, &router),
+            applier: Applier::new(cx, &prover, &backpressure, &writer),
             admission: Arc::default(),
             pacing: Pacing::new(host),
             numbers: Numbers::new(cx.me, roster.live.keys().chain(&roster.gone).copied()),
@@ -287,6 +292,9 @@ impl Incarnation {
         host.duty(self.placement.clone().balance());
         host.duty(self.placement.clone().flee_slow_log());
         host.duty(self.admission.clone().serve_queues(host.clone()));
+        if self.shared.is_standby() {
+            host.duty(self.follower.clone().follow_until_promoted());
+        }
     }
 
     fn context(&self) -> Context {

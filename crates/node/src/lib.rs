@@ -5,7 +5,7 @@
 //!            gateway/, cluster/, rpc/  txn/, shard/
 //! ```
 //!
-//! The folders build on each other in this order: `rpc`, `cluster`, `shard`, `txn`, `admin`, `gateway`.
+//! The folders build on each other in this order: `rpc`, `cluster`, `shard`, `txn`, `admin`, `shipping`, `gateway`.
 //!
 //! A [`Node`] holds only what may outlive a fence: caches, and its clients' connections. Everything else
 //! belongs to one [`incarnation`], and is dropped whole when that incarnation's log ends.
@@ -23,6 +23,7 @@ mod proof;
 mod rpc;
 mod shard;
 mod shared;
+mod shipping;
 mod times;
 mod txn;
 
@@ -55,6 +56,10 @@ pub use rpc::{
     secure::{ClusterKey, SecureNetwork},
     status::{Doubt, NodeStatus, ShardStatus},
     writers::Writers,
+};
+pub use shipping::{
+    shipper::Shipper,
+    windows::{Window, Windows},
 };
 
 pub struct Node {
@@ -90,6 +95,7 @@ impl Node {
         config.front.transit_bytes = Some(budget.transit);
         config.front.prepared_bytes = Some(budget.prepared);
         let front = Front::new(host.clone(), config.front.clone());
+        front.set_standby(config.is_standby);
         let engine =
             Engine::new(pool).with_secret(&config.front.secret).with_planted_bug(config.tuning.planted_bug);
         let (metrics, started_at) = (Metrics::default(), host.now());
@@ -108,13 +114,24 @@ impl Node {
             drop_leftovers: Default::default(),
             departures: Default::default(),
             claims: Default::default(),
+            is_primary: tokio::sync::SetOnce::new_with((!config.is_standby).then_some(())),
             metrics,
             started_at,
             budget,
             config,
         });
         let node = Arc::new(Self { incarnations: Incarnations::start(&shared).await, shared });
-        node.shared.host.duty(node.shared.front.duties(node.client()));
+        let (shared, client) = (node.shared.clone(), node.client());
+        match shared.config.is_standby {
+            false => node.shared.host.duty(shared.front.duties(client)),
+            // Roles that were read any earlier would be out of date.
+            true => node.shared.host.duty(async move {
+                shared.is_primary.wait().await;
+                let duties = shared.front.duties(client);
+                shared.front.set_standby(false);
+                duties.await
+            }),
+        }
         let weak = Arc::downgrade(&node);
         node.shared.drop_leftovers.get_or_init(|| {
             Box::new(move |database, found| {

@@ -10,7 +10,12 @@ use pages::PageStore;
 use protocol::{Clock, Decisions, IncarnationId, Log, Members, Retention};
 use sql::Engine;
 
-use crate::{budget::Budget, config::Config, metrics::Metrics, rpc::claims::Claims};
+use crate::{
+    budget::Budget,
+    config::Config,
+    metrics::Metrics,
+    rpc::{claims::Claims, refusal::Cause},
+};
 
 /// See [`Front::drop_leftovers`].
 pub type DropLeftovers =
@@ -32,6 +37,8 @@ pub struct Shared {
     pub claims: Claims,
     /// Every incarnation that we have found to be gone, in order. The roster forgets them.
     pub departures: parking_lot::Mutex<Vec<IncarnationId>>,
+    /// Set from the start, or else once our standby has been promoted.
+    pub is_primary: tokio::sync::SetOnce<()>,
     pub metrics: Metrics,
     pub started_at: Instant,
     pub budget: Budget,
@@ -51,6 +58,15 @@ pub struct Context {
 }
 
 impl Shared {
+    pub fn is_standby(&self) -> bool {
+        !self.is_primary.initialized()
+    }
+
+    /// For what only a primary may do. Whoever asks it of us has heard of the promotion first, and should try again.
+    pub fn expect_primary(&self) -> Result<(), Cause> {
+        if self.is_standby() { Err(Cause::Moving) } else { Ok(()) }
+    }
+
     pub fn note_departures(&self, gone: &[IncarnationId]) {
         let mut departures = self.departures.lock();
         let new = Vec::from_iter(gone.iter().filter(|&node| !departures.iter().rev().any(|old| old == node)));

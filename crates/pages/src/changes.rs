@@ -8,10 +8,22 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
-use crate::rows::Rows;
-
 /// When a change took effect. Here it is only a number that rises.
 pub type Stamp = u64;
+
+/// What a reader of a shard's history takes from each change.
+pub trait Extract: Clone + Send + Sync {
+    /// `previous` is the stamp of the change before. `keep` is given a part of `logged`.
+    fn of(previous: Stamp, stamp: Stamp, logged: &[u8], keep: impl FnOnce(&[u8]) -> Bytes) -> Option<Self>;
+
+    fn stamp(&self) -> Stamp;
+
+    /// What it takes once all that it names has been fetched.
+    fn size_in_bytes(&self) -> usize;
+
+    /// Only says that there was a change.
+    fn withheld(&self) -> Self;
+}
 
 /// The most that a clone copies.
 const BLOCK_BYTES: usize = 32 << 10;
@@ -57,17 +69,16 @@ impl Changes {
         self.open_block = self.open_block[len..].to_vec();
     }
 
-    /// Reads only the blocks that have later changes, and the one before.
-    pub(crate) fn rows_after(&self, moment: Stamp) -> Vec<Rows> {
+    /// Reads only the blocks that have later changes, and the one before. The first of all follows the stamp `previous`.
+    pub(crate) fn after<T: Extract>(&self, moment: Stamp, mut previous: Stamp) -> Vec<T> {
         let earlier =
             self.blocks.partition_point(|block| each(block).next().is_some_and(|it| it.0 <= moment));
-        let later = |block| each(block).filter(|(stamp, _)| *stamp > moment);
-        let closed = self.blocks[earlier.saturating_sub(1)..].iter().flat_map(|block| {
-            later(block).filter_map(|(stamp, logged)| Rows::of(stamp, logged, |part| block.slice_ref(part)))
-        });
-        let open = later(&self.open_block)
-            .filter_map(|(stamp, logged)| Rows::of(stamp, logged, Bytes::copy_from_slice));
-        closed.chain(open).collect()
+        let mut found = Vec::new();
+        for block in &self.blocks[earlier.saturating_sub(1)..] {
+            found.extend(extract(each(block), moment, &mut previous, |part| block.slice_ref(part)));
+        }
+        found.extend(extract(each(&self.open_block), moment, &mut previous, Bytes::copy_from_slice));
+        found
     }
 
     pub(crate) fn stamps(&self) -> impl Iterator<Item = Stamp> {
@@ -79,6 +90,19 @@ impl Changes {
         let blocks = self.blocks.iter().map(|block| &block[..]).chain([&self.open_block[..]]);
         blocks.collect::<Vec<_>>().concat().into()
     }
+}
+
+/// From those `changes` that are after `moment`. It leaves `previous` at the last stamp of all.
+pub(crate) fn extract<'c, T: Extract>(
+    changes: impl Iterator<Item = (Stamp, &'c [u8])>,
+    moment: Stamp,
+    previous: &mut Stamp,
+    keep: impl Fn(&[u8]) -> Bytes,
+) -> impl Iterator<Item = T> {
+    changes.filter_map(move |(stamp, logged)| {
+        let previous = std::mem::replace(previous, stamp);
+        if stamp > moment { T::of(previous, stamp, logged, &keep) } else { None }
+    })
 }
 
 fn take<'p>(packed: &mut &'p [u8]) -> Option<(Stamp, &'p [u8])> {

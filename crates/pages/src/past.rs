@@ -13,7 +13,7 @@ use crate::{
     Image, PageError, Published,
     cache::Shelf,
     chain::Stretch,
-    changes::{self, Changes, Stamp},
+    changes::{self, Changes, Extract, Stamp},
     manifest::Tail,
     snapshot::Snapshot,
     staging,
@@ -40,6 +40,18 @@ pub struct Replay {
     pub(crate) base: Image,
     /// As they were logged.
     pub(crate) changes: Vec<(Stamp, Bytes)>,
+}
+
+/// What was taken from a shard's changes in some span of time.
+pub struct Found<T> {
+    pub changes: Vec<T>,
+    /// Up to this moment they are lost, with a damaged database that was dropped. Otherwise it is zero.
+    pub lost_through: Stamp,
+}
+
+/// A history whose first change has stamp 1 begins with a stand-in, which says nothing of the time before its second.
+fn lost_through(mut stamps: impl Iterator<Item = Stamp>) -> Stamp {
+    if stamps.next() == Some(1) { stamps.next().unwrap_or(Stamp::MAX) } else { 0 }
 }
 
 impl Past {
@@ -88,6 +100,25 @@ impl Past {
             .map(|(stamp, _)| *stamp)
             .or(base.0.base.as_ref().map(|it| it.era.stamp))
             .unwrap_or(0))
+    }
+
+    /// All changes after `moment`, unless some of these have left memory.
+    pub fn recent<T: Extract>(&self, moment: Stamp) -> Option<Found<T>> {
+        self.newest.as_ref().is_none_or(|newest| newest.era.stamp <= moment).then(|| Found {
+            changes: self.changes.after(moment, self.newest.as_ref().map_or(0, |newest| newest.era.stamp)),
+            lost_through: lost_through(self.changes.stamps()),
+        })
+    }
+
+    /// Otherwise, those from `moment` to the next snapshot, and that one's stamp.
+    pub async fn stored<T: Extract>(&self, moment: Stamp) -> Result<(Found<T>, Stamp), PageError> {
+        let newest = self.newest.as_ref().expect("only a snapshot takes changes out of memory");
+        let Stretch { base, next } = Stretch::find(newest, moment).await?;
+        let next = next.expect("the moment is before the newest");
+        let (stored, mut previous) = (next.changes().await?, base.map_or(0, |base| base.stamp));
+        let each = || stored.iter().map(|(stamp, logged)| (*stamp, &logged[..]));
+        let changes = changes::extract(each(), moment, &mut previous, Bytes::copy_from_slice).collect();
+        Ok((Found { changes, lost_through: lost_through(each().map(|(stamp, _)| stamp)) }, next.era.stamp))
     }
 
     pub async fn locate(&self, moment: Stamp) -> Result<Replay, PageError> {

@@ -12,8 +12,7 @@ use bytes::{Buf, BufMut, Bytes};
 
 use crate::{
     Outline, PageError, PageStore, Past,
-    chain::Stretch,
-    changes::Stamp,
+    changes::{Extract, Stamp},
     fork,
     staging::{self, Rest},
     store::Urgency,
@@ -35,6 +34,14 @@ pub(crate) struct Attached {
 }
 
 impl Attached {
+    /// Those that a change was logged with.
+    pub fn of(logged: &Bytes) -> Option<Self> {
+        let mut rows = Some(logged.slice(..length(logged))).filter(|rows| !rows.is_empty())?;
+        let (is_staged, transaction, identity) =
+            (rows.get_u32_le() == STAGED, rows.get_u64_le(), rows.get_u64_le());
+        Some(Self { transaction, identity, pieces: vec![rows.slice(size_of::<u32>()..)], is_staged })
+    }
+
     pub fn len(&self) -> usize {
         HEADER_BYTES + self.pieces.iter().map(Bytes::len).sum::<usize>()
     }
@@ -71,9 +78,10 @@ impl Rows {
     /// Stands for the transaction of a change that was logged without rows. It comes last among those of its stamp, which
     /// keep the positions that the last release gave them.
     pub const UNNUMBERED: u64 = u64::MAX;
+}
 
-    /// `keep` is given a part of `logged`.
-    pub(crate) fn of(stamp: Stamp, logged: &[u8], keep: impl FnOnce(&[u8]) -> Bytes) -> Option<Self> {
+impl Extract for Rows {
+    fn of(_: Stamp, stamp: Stamp, logged: &[u8], keep: impl FnOnce(&[u8]) -> Bytes) -> Option<Self> {
         let (mut rows, delta) = logged.split_at(length(logged));
         let outline = match staging::rest_of(delta).filter(|_| fork::split(delta).0.is_empty()) {
             None => Ok(Outline::of(delta)),
@@ -98,16 +106,18 @@ impl Rows {
         Some(Self { transaction, identity, body: keep(&rows[size_of::<u32>()..]), is_staged, ..bare })
     }
 
-    /// What they take once they have been [fetched](PageStore::fetch_rows).
-    pub fn size_in_bytes(&self) -> usize {
+    fn stamp(&self) -> Stamp {
+        self.stamp
+    }
+
+    fn size_in_bytes(&self) -> usize {
         match self.is_staged.then(|| envelope::unwrap("", &self.body)) {
             Some(Ok(Rest::Stored(length, _))) => length,
             _ => self.body.len(),
         }
     }
 
-    /// Only says that there were some.
-    pub fn withheld(&self) -> Self {
+    fn withheld(&self) -> Self {
         Self { body: Bytes::new(), is_staged: false, outline: Ok(Outline::Keeps), ..*self }
     }
 }
@@ -134,42 +144,11 @@ pub fn in_transaction(logged: &Bytes, transaction: u64) -> Bytes {
     }
 }
 
-/// The rows of a shard's changes in some span of time.
-pub struct FoundRows {
-    pub rows: Vec<Rows>,
-    /// Up to this moment they are lost, with a damaged database that was dropped. Otherwise it is zero.
-    pub lost_through: Stamp,
-}
-
-/// A history whose first change has stamp 1 begins with a stand-in, which says nothing of the time before its second.
-fn lost_through(mut stamps: impl Iterator<Item = Stamp>) -> Stamp {
-    if stamps.next() == Some(1) { stamps.next().unwrap_or(Stamp::MAX) } else { 0 }
-}
-
 impl Past {
     /// For the change of this stamp, which [may replace](Outline::MayReplace) its file.
     pub async fn outline_of_replacement(&self, stamp: Stamp) -> Result<Outline, PageError> {
         let before = self.image_at(stamp - 1).await?.identity();
         Ok(if self.image_at(stamp).await?.identity() == before { Outline::Redefines } else { Outline::Drops })
-    }
-
-    /// Those of all changes after `moment`, unless some of these have left memory.
-    pub fn recent_rows(&self, moment: Stamp) -> Option<FoundRows> {
-        self.newest.as_ref().is_none_or(|newest| newest.era.stamp <= moment).then(|| FoundRows {
-            rows: self.changes.rows_after(moment),
-            lost_through: lost_through(self.changes.stamps()),
-        })
-    }
-
-    /// Otherwise, those from `moment` to the next snapshot, and that one's stamp.
-    pub async fn stored_rows(&self, moment: Stamp) -> Result<(FoundRows, Stamp), PageError> {
-        let newest = self.newest.as_ref().expect("only a snapshot takes changes out of memory");
-        let next = Stretch::find(newest, moment).await?.next.expect("the moment is before the newest");
-        let changes = next.changes().await?;
-        let lost_through = lost_through(changes.iter().map(|(stamp, _)| *stamp));
-        let later = changes.into_iter().filter(|(stamp, _)| *stamp > moment);
-        let rows = later.filter_map(|(stamp, logged)| Rows::of(stamp, &logged, Bytes::copy_from_slice));
-        Ok((FoundRows { rows: rows.collect(), lost_through }, next.era.stamp))
     }
 }
 

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub use self::following::Following;
-use self::following::Roll;
+use self::following::{KeptRoll, Roll};
 use crate::{
     clock::{Clock, MOST_SKEW},
     keys,
@@ -41,6 +41,12 @@ pub(crate) struct Record {
     fixed: Timestamp,
     turn: Turn,
     following: Option<Following>,
+    /// From format 14, as is the next.
+    #[serde(skip)]
+    kept_roll: Option<KeptRoll>,
+    /// In a standby that has been promoted, the last moment that it was shipped, and the first of its own.
+    #[serde(skip)]
+    gap: Option<(Timestamp, Timestamp)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,9 +60,14 @@ enum Turn {
 
 impl Record {
     pub fn decode(key: &str, bytes: &[u8]) -> Result<Self, Corrupt> {
-        let record: Self = envelope::unwrap(key, bytes)?;
+        let (record, (kept_roll, gap)): (Self, _) = envelope::unwrap_with(key, bytes)?;
+        let record = Self { kept_roll, gap, ..record };
         let fits = keys::retention(record.number) == key && record.number < u64::MAX;
         if fits { Ok(record) } else { Err(Corrupt::new(key, "it belongs at another key")) }
+    }
+
+    fn encode(&self) -> bytes::Bytes {
+        envelope::wrap_with(self, &(self.kept_roll, self.gap))
     }
 }
 
@@ -116,9 +127,9 @@ impl Retention {
                 horizon: moment,
                 fixed: moment,
                 turn,
-                following: None,
+                ..Record::default()
             };
-            bucket.create(&keys::retention(number), envelope::wrap(&record)).await;
+            bucket.create(&keys::retention(number), record.encode()).await;
         }
     }
 
@@ -128,7 +139,7 @@ impl Retention {
         'again: while self.newest().await.is_ok() {
             let known = *self.known.lock();
             for (number, turn) in (known.number + 1..).zip([Turn::First, Turn::Repeat]) {
-                let body = envelope::wrap(&Record { number, turn, ..known });
+                let body = Record { number, turn, ..known }.encode();
                 if self.bucket.create(&keys::retention(number), body).await != bucket::Created::Ours {
                     continue 'again;
                 }
@@ -264,6 +275,24 @@ impl Retention {
         if self.known().fixed < moment { self.change(fix).await.map(drop) } else { Ok(()) }
     }
 
+    /// For a standby that has applied its last window, which ends at `shipped`. Whatever it writes is stamped after now.
+    pub async fn note_promotion(&self, shipped: Timestamp) -> Result<(), Corrupt> {
+        let note = |record: Record| {
+            let now = self.clock.now().max(shipped).max(record.fixed);
+            if record.gap.is_some() {
+                record
+            } else {
+                Record { fixed: now, gap: Some((shipped, now)), ..record }
+            }
+        };
+        self.change(note).await.map(drop)
+    }
+
+    /// Whether only the primary that this cluster has replaced can have committed at `moment`, by the record that we last read.
+    pub fn was_given_up(&self, moment: Timestamp) -> bool {
+        self.known.lock().gap.is_some_and(|(shipped, promoted)| shipped < moment && moment < promoted)
+    }
+
     async fn change(&self, change: impl Fn(Record) -> Record) -> Result<Record, Corrupt> {
         let _alone = self.changing.lock().await;
         let mut ours = None;
@@ -277,7 +306,7 @@ impl Retention {
             };
             let next = Record { number: known.number + 1, turn, ..changed };
             let key = keys::retention(next.number);
-            let create = self.bucket.create(&key, envelope::wrap(&next));
+            let create = self.bucket.create(&key, next.encode());
             let (created, newest) = tokio::join!(biased; create, self.newest_number());
             match created {
                 // If there are later records, ours may only have taken the place of one that was lost.

@@ -8,7 +8,7 @@ use lab::{
     client::{Connection, Failure, Login, Style},
     history::{Action, Connect, Outcome, Plan, Row, Table, Workload, database_name},
 };
-use node::{Config, Node, NodeId, NodeStatus};
+use node::{Config, Node, NodeId, NodeStatus, Target};
 use pages::{CacheConfig, PageStore};
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, oneshot};
@@ -44,6 +44,7 @@ pub struct Cluster {
     pub executor: Executor,
     pub(crate) harms: Harms,
     pub(crate) speeds: Speeds,
+    pub(crate) began_as_standby: bool,
     machines: Machines,
     disks: Option<tempfile::TempDir>,
 }
@@ -62,7 +63,21 @@ impl Cluster {
         let workload = Workload::new(&world, setup.shape, connect, dice.bits());
         let (executor, harms, speeds) = (executor.clone(), Harms::default(), Speeds::default());
         let disks = setup.disk_bytes.map(|_| tempfile::tempdir().expect("there is a temporary folder"));
-        Self { disks, setup, dice, world, bucket, wires, traps, workload, executor, harms, speeds, machines }
+        Self {
+            disks,
+            setup,
+            dice,
+            world,
+            bucket,
+            wires,
+            traps,
+            workload,
+            executor,
+            harms,
+            speeds,
+            machines,
+            began_as_standby: false,
+        }
     }
 
     pub async fn sleep(&self, duration: Duration) {
@@ -158,12 +173,17 @@ impl Cluster {
         let pages = PageStore::with_tuning(host.clone(), bucket.clone(), caches, setup.pages);
         let (front, tuning) =
             (front::Config { reads: setup.reads, ..front::Config::default() }, setup.node.clone());
-        let config =
-            Config { id, advertise, memory_bytes: setup.memory_bytes, disk_cache: None, front, tuning };
+        let (memory_bytes, was_standby) = (setup.memory_bytes, self.began_as_standby);
+        let mut config =
+            Config { id, advertise, memory_bytes, disk_cache: None, front, tuning, is_standby: false };
 
         let joined = Arc::<SetOnce<_>>::default();
         self.machines.lock()[node] = Some(Started { process, node: joined.clone() });
         host.clone().spawn(async move {
+            if was_standby {
+                config.is_standby =
+                    Target::new(&host, &bucket).prepare_to_serve().await.expect("it has been seeded");
+            }
             let _ = joined.set(Node::start_with(host, bucket, network, pages, config).await);
         });
     }

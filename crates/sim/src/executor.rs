@@ -454,7 +454,7 @@ impl Machine for Process {
     }
 
     fn secret(&self) -> [u8; 32] {
-        [0; 32]
+        std::array::from_fn(|at| self.id.to_le_bytes().get(at).copied().unwrap_or(0))
     }
 }
 

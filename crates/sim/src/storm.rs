@@ -186,12 +186,20 @@ pub async fn storm(cluster: &Cluster) -> Result<(), Halt> {
 }
 
 async fn draw_faults(cluster: &Cluster) -> Result<(), Halt> {
+    inflict_faults(cluster).await;
+    Ok(())
+}
+
+/// A standby has no clients meanwhile.
+pub async fn inflict_faults(cluster: &Cluster) {
     let (dice, length) = (&cluster.dice, cluster.setup.storm);
     let climate = Weather::draw(dice, dice.pick(&[0.0, 0.02, 0.15]));
     let kinds: Vec<_> = (0..dice.within(1..6)).map(|_| dice.pick(&FAULTS)).collect();
     tracing::info!(?climate, ?kinds, "the storm begins");
     cluster.bucket.set_weather(climate);
-    cluster.workload.start();
+    if !cluster.began_as_standby {
+        cluster.workload.start();
+    }
 
     let faults = (0..dice.within(1..9)).map(|_| {
         let (fault, delay) = (dice.pick(&kinds), dice.up_to(length));
@@ -204,7 +212,6 @@ async fn draw_faults(cluster: &Cluster) -> Result<(), Halt> {
     futures::join!(join_all(faults), cluster.sleep(length));
     // Those who have just woken get their chance to do harm.
     cluster.sleep(millis(300)).await;
-    Ok(())
 }
 
 async fn inflict(cluster: &Cluster, fault: Fault, lasts: Duration, climate: Weather) {
@@ -330,7 +337,7 @@ async fn strike(cluster: &Cluster, node: usize, lasts: Duration) {
     }
     let mut is_running = false;
     cluster.process(node, |process| is_running = process.is_running());
-    if is_running {
+    if is_running && !cluster.began_as_standby {
         cluster.workload.ambush(node, lasts.mul_f64(0.9)).await;
     }
     cluster.pause(node);

@@ -107,6 +107,7 @@ mod long_storm {
         storm_of_aborts: 1_000..4_200,
         storm_of_audits: 1_000..4_200,
         a_storm_is_fed: 1_000..2_600,
+        a_storm_is_shipped: 1_000..1_640,
         storm_of_the_past: 1_000..5_800,
         storm_of_past_databases: 1_000..2_600,
         storm_of_copies: 1_000..4_200,

@@ -23,6 +23,7 @@ mod on_call;
 #[path = "../../../lab/tests/proxy/mod.rs"]
 mod proxy;
 mod reused_names;
+mod standby;
 mod strangers;
 mod support;
 mod surroundings;

@@ -69,6 +69,8 @@ impl Incarnation {
                 => gauges("for", [("processors", need.processors as u64), ("caches", need.caches as u64)]);
             databases, "Databases that this node owns and has open" => ConstGauge::new(status.shards);
             log_lag_seconds, "How long the oldest log write has been in flight" => seconds(status.log_lag_ms);
+            standby_lag_seconds, "The age of the moment that a standby holds. One of its nodes says so, and the others say 0"
+                => ConstGauge::new(self.follower.lag().as_secs_f64());
             fences, "Times that this node lost all its leases" => metrics.fences.clone();
             takeovers, "Databases that this node became the owner of" => metrics.takeovers.clone();
             forced_decisions, "Decisions that this node went to the bucket for"

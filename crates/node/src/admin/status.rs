@@ -17,7 +17,8 @@ impl Incarnation {
         let cordoned = self.members.roster().is_cordoned(self.me);
         let cordoned = cordoned
             .then(|| "it is shutting down, cut off from its peers, or was replaced for being slow".into());
-        self.health.check().err().map(|cause| cause.to_string()).or(cordoned)
+        let standby = self.shared.is_standby().then(|| "it is part of a standby".into());
+        self.health.check().err().map(|cause| cause.to_string()).or(cordoned).or(standby)
     }
 
     pub fn status(&self, most_shards: usize) -> NodeStatus {

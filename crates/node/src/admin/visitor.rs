@@ -3,7 +3,15 @@
 //! A copy of a bucket has the original's key and heartbeats, so the original's nodes answer for it too. That a node
 //! serves *this* bucket shows only in what it writes here.
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bucket::Bucket;
 use futures::future::join_all;
@@ -28,6 +36,7 @@ use crate::{
 
 /// A snapshot may have much to upload.
 const TASK_PATIENCE: Duration = Duration::from_secs(20);
+const PINGS_UNTIL_HANG_UP: u32 = 5;
 
 pub struct Visitor {
     host: Host,
@@ -219,6 +228,15 @@ impl Line {
         request: Request,
     ) -> Result<Result<Reply, Refusal>, Cause> {
         let Self { host, node: (node, address), is_greeted, inbox, outbox, writer } = self;
+        // A node cancels the calls of a caller that is silent, and its answers to these show that it runs.
+        let unanswered = AtomicU32::new(0);
+        let ping = async {
+            while unanswered.fetch_add(1, Relaxed) < PINGS_UNTIL_HANG_UP {
+                host.sleep(HANG_UP_AFTER / PINGS_UNTIL_HANG_UP).await;
+                outbox.send(&Frame::Ping);
+            }
+            Err(io::ErrorKind::TimedOut.into())
+        };
         let listen = async {
             if !std::mem::replace(is_greeted, true)
                 && !matches!(inbox.next(|| {}).await?, Frame::Here(answering, ..) if answering == *node)
@@ -227,15 +245,19 @@ impl Line {
             }
             first.into_iter().for_each(|notice| outbox.send(&Frame::Notice(notice)));
             outbox.send(&Frame::Call(0, request, None));
-            match inbox.next(|| {}).await? {
-                Frame::Return(_, response) => Ok(response.result),
-                _ => Err(io::ErrorKind::InvalidData.into()),
+            loop {
+                match inbox.next(|| unanswered.store(0, Relaxed)).await? {
+                    Frame::Return(_, response) => return Ok(response.result),
+                    Frame::Here(..) => {}
+                    _ => return Err(io::ErrorKind::InvalidData.into()),
+                }
             }
         };
         let ended = tokio::select! {
             biased;
             Err(error) = outbox.pump(writer, host, || Duration::ZERO) => Err(error),
             result = listen => result,
+            silence = ping => silence,
         };
         ended.map_err(|error: io::Error| {
             if error.kind() == io::ErrorKind::InvalidData {
@@ -270,8 +292,15 @@ mod tests {
         let advertise = port.address().to_string();
         let network = SecureNetwork::new(&host, port, &key, Writers::join(&host, &bucket, &advertise));
         let (front, tuning) = Default::default();
-        let config =
-            Config { id: NodeId(1), advertise, memory_bytes: 64 << 20, disk_cache: None, front, tuning };
+        let config = Config {
+            id: NodeId(1),
+            advertise,
+            memory_bytes: 64 << 20,
+            disk_cache: None,
+            front,
+            tuning,
+            is_standby: false,
+        };
         let node = crate::Node::start(host.clone(), bucket.clone(), Arc::new(network), config).await;
         let (ours, theirs) = tokio::io::duplex(64 << 10);
         let served = node.clone();

@@ -3,31 +3,31 @@
 //! A group that does not exist has no owner to promise anything. So the fleet's window ends at a moment that every node's
 //! clock has passed, and the roll of groups is read only after that. `models/feed.py` checks this.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use front::{Cancel, Feed, PATIENCE, Scope, Window, slot_is_lost};
 use futures::future::{BoxFuture, join_all};
 use host::{Instant, TICK};
-use protocol::{Following, GroupId, IncarnationId, ShardId, Timestamp};
+use protocol::{Following, ShardId, Timestamp};
 use sql::ALWAYS_THERE;
 use values::{SqlError, SqlState};
 
+use super::windows::{of_groups, share_of_bytes};
 use crate::{
     incarnation::{Incarnation, Incarnations},
     rpc::{
-        changes::{Changes, GroupsWindow, ShardWindow},
+        changes::{GroupsWindow, ShardWindow},
         message::{Reply, Request, Task},
         refusal::{Cause, Refusal},
     },
 };
 
-/// What the owners' replies may hold together, beyond one stamp each. Month-end fills it in about two seconds.
-const MOST_BYTES: usize = 32 << 20;
 /// Between two of the fleet's windows that reach the present. Each costs a PUT, two LISTs, and a log write at each idle node.
 const PAUSE: Duration = Duration::from_millis(500);
 const PAUSE_IF_EMPTY: Duration = Duration::from_secs(1);
 
 const TOO_OLD: &str = "Its position is older than bucketbound.retention.";
+const GIVEN_UP: &str = "Its position is among the commits that were lost when this cluster was promoted.";
 const NOT_CAPTURED: &str = "The changes after its position were not captured.";
 
 pub struct Reader {
@@ -66,6 +66,8 @@ impl Reader {
         let is_too_old = |policy| after < retention.oldest(policy);
         if is_too_old(retention.known()) && is_too_old(node.timekeeper.consult(retention.newest()).await?) {
             return Err(slot_is_lost(TOO_OLD).into());
+        } else if retention.was_given_up(after) {
+            return Err(slot_is_lost(GIVEN_UP).into());
         }
         let patterns = match scope {
             Scope::Database(name) => {
@@ -92,10 +94,10 @@ impl Reader {
             return Err(slot_is_lost(NOT_CAPTURED).into());
         }
         let through = present.min(after.plus(self.span));
-        let most_bytes = MOST_BYTES.min(node.shared.front.transit.size_in_bytes() / 8)
-            / node.members.roster().live.len().max(1);
+        let most_bytes = share_of_bytes(&node, node.members.roster().live.len());
         let asked = GroupsWindow { groups: Vec::new(), after, through, patterns, most_bytes };
-        let mut window = of_groups(&node, following.roll.groups(), asked).await?;
+        let (commits, reached) = of_groups(&node, following.roll.groups(), asked).await?;
+        let mut window = Window { commits, through: reached.0, ..Window::default() };
         node.feeder.rooms.insist(ALWAYS_THERE, window.size_in_bytes()).tie(&mut window);
         self.span = match window.through < through.0 {
             true => Timestamp(window.through).since(after),
@@ -198,61 +200,4 @@ async fn of_shard(node: &Incarnation, name: &Arc<str>, asked: ShardWindow) -> Re
         (_, Reply::Changes(changes)) => Ok(changes.into_inner().window),
         (_, reply) => Err(Refusal::unexpected(reply)),
     }
-}
-
-/// Asks until every group's owner has answered. The window ends where the shortest answer does.
-async fn of_groups(
-    node: &Incarnation,
-    groups: impl Iterator<Item = GroupId>,
-    mut asked: GroupsWindow,
-) -> Result<Window, Refusal> {
-    let mut unheard: Vec<(GroupId, Option<IncarnationId>)> = groups.map(|group| (group, None)).collect();
-    let (mut commits, mut pause) = (Vec::new(), Duration::ZERO);
-    let (mut fewest, mut advanced_at) = (usize::MAX, node.shared.host.now());
-    while !unheard.is_empty() {
-        node.health.check()?;
-        if unheard.len() < fewest {
-            (fewest, advanced_at) = (unheard.len(), node.shared.host.now());
-        } else if node.shared.host.now() - advanced_at > PATIENCE {
-            return Err(Cause::Unreachable.into());
-        }
-        let mut by_owner = BTreeMap::<_, Vec<_>>::new();
-        for (group, holder) in unheard.drain(..) {
-            let (owner, resolve) =
-                holder.map_or_else(|| node.router.first_call(group), |holder| (holder, true));
-            by_owner.entry(owner).or_default().push((group, resolve));
-        }
-        let ask = async |(owner, groups): (IncarnationId, Vec<_>)| {
-            let request =
-                Request::Changes(Box::new(GroupsWindow { groups: groups.clone(), ..asked.clone() }));
-            match node
-                .peers
-                .call_cancellably(owner, request, Some(&Cancel::default()))
-                .await
-                .map(|it| it.result)
-            {
-                Ok(Ok(Reply::Changes(changes))) => Ok(*changes.into_inner()),
-                Ok(Err(refusal @ Refusal::Failed(_))) => Err(refusal),
-                _ => Ok(Changes {
-                    window: Window { through: asked.through.0, ..Window::default() },
-                    missed: groups.into_iter().map(|(group, _)| (group, None)).collect(),
-                }),
-            }
-        };
-        for answer in join_all(Vec::from_iter(by_owner.into_iter().map(ask))).await {
-            let Changes { window, missed } = answer?;
-            asked.through = asked.through.min(Timestamp(window.through));
-            commits.extend(window.commits);
-            unheard.extend(missed);
-        }
-        commits.retain(|commit| commit.stamp <= asked.through.0);
-        for &(group, holder) in unheard.iter().filter(|(_, holder)| holder.is_some()) {
-            node.router.set_holder(group, holder);
-        }
-        if !unheard.is_empty() {
-            // The first redirect is no sign of trouble.
-            node.shared.host.sleep(std::mem::replace(&mut pause, TICK)).await;
-        }
-    }
-    Ok(Window { commits, through: asked.through.0, ..Window::default() })
 }

@@ -14,5 +14,7 @@ mod patience;
 mod promotion;
 mod reservations;
 mod revocations;
+pub mod shipment;
 mod slices;
 mod tries;
+mod windows;

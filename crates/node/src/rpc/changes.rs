@@ -29,6 +29,16 @@ pub struct GroupsWindow {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Changes {
     pub window: Window,
-    /// The groups of which it says nothing, each with its holder if that is known to be another node.
-    pub missed: Vec<(GroupId, Option<IncarnationId>)>,
+    pub missed: Missed,
+}
+
+/// The groups of which an owner says nothing, each with its holder if that is known to be another node.
+pub type Missed = Vec<(GroupId, Option<IncarnationId>)>;
+
+/// One owner's part of a window.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Gathered<T> {
+    pub found: Vec<T>,
+    pub through: Timestamp,
+    pub missed: Missed,
 }

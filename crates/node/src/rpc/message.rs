@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use front::{Reads, Terms, tie_answers};
-use pages::{Fork, Pinned};
+use pages::{Fork, Logged, Pinned};
 use protocol::{
     Cut, Decision, DecisionQuery, DecisionReport, Epoch, Frontier, GroupId, IncarnationId, Position,
     Proposal, ShardId, Stored, Term, Timestamp, TxnId,
@@ -13,11 +13,12 @@ use sql::{Answer, Description, Reservation, Shortage, Statement};
 use values::SqlError;
 
 use super::{
-    changes::{Changes, GroupsWindow, ShardWindow},
+    changes::{Changes, Gathered, GroupsWindow, ShardWindow},
     news::{News, Poll},
     place::{LOCK_PATIENCE, Place, Wait},
     plan::{Anchor, Bequest, Claim, Goal, Heat, Packed, Part, Plan, Results, Token},
     refusal::Refusal,
+    shipping::{Shipment, Shipped},
     status::NodeStatus,
     testimony::{Symptom, Testimony},
     workload::{Report, Role},
@@ -144,6 +145,8 @@ pub enum Task {
     SecureDrop,
     /// As `Rehearse`, but take [firm passes](crate::shard::row_locks), and keep those of the last such call. From format 13.
     Insist(Bid),
+    /// In a standby, append those of the primary's changes that the shard lacks. From format 14.
+    Apply(Arc<[Shipped]>),
 }
 
 impl Task {
@@ -198,7 +201,7 @@ impl Task {
             Self::Step { .. } | Self::Reserve(..) | Self::Copy(_) => false,
             // The transaction may have moved on by the time that the first arrives.
             Self::Repin { .. } => false,
-            Self::Changes(_) | Self::SecureDrop | Self::Insist(_) => true,
+            Self::Changes(_) | Self::SecureDrop | Self::Insist(_) | Self::Apply(_) => true,
             Self::Window(..) => true,
             Self::Run(part, ..) => !part.may_write(),
             Self::Coordinate(plan) => {
@@ -222,7 +225,7 @@ impl Task {
             Self::Reserve(_, shortage) => shortage.sets(),
             Self::Coordinate(plan) => plan.may_commit(),
             Self::Copy(_) => true,
-            Self::Changes(_) | Self::SecureDrop | Self::Insist(_) => false,
+            Self::Changes(_) | Self::SecureDrop | Self::Insist(_) | Self::Apply(_) => false,
             Self::Step { .. } | Self::Window(..) | Self::Repin { .. } => false,
             Self::Open | Self::OpenToDrop | Self::Frontier | Self::Pin { .. } | Self::Snapshot { .. } => {
                 false
@@ -302,6 +305,10 @@ pub enum Request {
     MayGive(IncarnationId),
     /// What is your part in the map? From format 14.
     Role,
+    /// From a shipper: the deltas of all databases after this moment, for about so long. From format 14, as is the next.
+    Ship(Timestamp, Duration),
+    /// An owner's part of that.
+    Deltas(Box<GroupsWindow>),
 }
 
 impl Request {
@@ -507,6 +514,8 @@ pub enum Reply {
     Ended(Vec<Token>),
     MayGive(bool),
     Role(Role),
+    Shipment(Box<Shipment>),
+    Deltas(Proven<Box<Gathered<(ShardId, Logged)>>>),
 }
 
 impl Reply {

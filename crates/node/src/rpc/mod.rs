@@ -25,6 +25,7 @@ pub mod refusal;
 pub mod relay;
 pub mod secure;
 pub mod server;
+pub mod shipping;
 pub mod status;
 pub mod testimony;
 mod witness;

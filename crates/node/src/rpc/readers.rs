@@ -1,6 +1,6 @@
 //! What a caller may ask if it has not proved that it can [write the bucket](super::writers).
 //!
-//! That is what `status`, `verify`, `export` and `backup` need. None of it changes a row, and it shows nothing that
+//! That is what `status`, `verify`, `export`, `backup` and `ship` need. None of it changes a row, and it shows nothing that
 //! the bucket does not. A request is built anew from the fields that those tools use, so that no field which is added
 //! later can bring a statement in.
 
@@ -43,6 +43,7 @@ pub fn restrict(request: Request) -> Result<Request, Refusal> {
         Request::Status { .. }
         | Request::Role
         | Request::Moment
+        | Request::Ship(..)
         | Request::Catalog { survey: Survey::At(_), .. } => {
             return Ok(request);
         }

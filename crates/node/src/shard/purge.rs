@@ -88,8 +88,8 @@ impl Purger {
         }
         let mut state = shard.state.lock();
         state.is_purging = false;
-        // A passing trouble leaves it due.
-        if matches!(purged, Ok(()) | Err(Refusal::Failed(_))) {
+        // A passing trouble leaves it due. But a standby may clear no page, and must wait until the primary has.
+        if matches!(purged, Ok(()) | Err(Refusal::Failed(_))) || self.shared.is_standby() {
             state.purged_at = began;
         }
     }

@@ -6,7 +6,7 @@
 //!
 //! A dead node's PUT may land after all that. So the walk is repeated, ever more rarely, and it also looks for what has
 //! landed in a log since that was collected. It gives lone pins their twins too, since nothing else looks at an idle copy.
-//! And in a cluster that began as a backup, it clears up after a run that was still going when nodes started.
+//! And in a cluster that began as a backup, it clears up after a run or a shipper that was still going when nodes started.
 
 use std::{sync::Arc, time::Duration};
 
@@ -26,6 +26,7 @@ use crate::{
     cluster::recovery::Recovery,
     rpc::place::LOCK_PATIENCE,
     shared::{Context, Shared},
+    shipping::windows,
 };
 
 /// A walk takes a quarter of the retention, within these. The longest adds 1% to an idle node's requests.
@@ -88,6 +89,9 @@ impl UnownedGroups {
         folders.rotate_left(self.host.random() as usize % count);
         let (_, was_backup) =
             tokio::join!(biased; self.shared.retention.newest(), Target::has_been_one(&self.bucket));
+        if was_backup {
+            windows::tidy(&self.host, &self.bucket).await;
+        }
         for folder in folders {
             let walk = (self.shared.retention.known().period / 4).clamp(SHORTEST_WALK, LONGEST_WALK);
             let pace = self.host.sleep(walk / count as u32);

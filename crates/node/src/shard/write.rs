@@ -75,6 +75,8 @@ impl Writer {
             shard.state.lock().check_damage(&image, &delta)?;
         }
         if stamp.is_none() {
+            // The primary's next delta would not fit a page that we had changed ourselves.
+            self.shared.expect_primary()?;
             super::capture::leave_positions_for_rows(&self.shared.clock, &image);
         }
         let notified = Owed::notified(&image);

@@ -3,6 +3,8 @@
 //! The later moment is [fixed](super::past) as for any reader of the past, so nothing can join the window afterwards, and a
 //! transaction's one stamp puts all its parts in the same. The rows are those in the shard's history. So the feed stores
 //! nothing of its own, and a successor gives the same answer. `models/feed.py` checks this.
+//!
+//! A [standby](crate::shipping) gets the same windows, with whole deltas in place of rows.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -10,7 +12,7 @@ use bucket::{Bucket, Class};
 use front::{Commit, Window};
 use futures::{StreamExt, TryStreamExt, stream};
 use host::{Host, Instant, Map, POLL_EVERY, TICK};
-use pages::{FoundRows, Outline, PageError, Rows};
+use pages::{Extract, Found, Logged, Outline, PageError, Rows};
 use parking_lot::Mutex;
 use protocol::{GroupId, Log, ShardId, Ticket, Timestamp, keys};
 use sql::{
@@ -24,7 +26,7 @@ use crate::{
     health::Health,
     proof::{Proof, Prover},
     rpc::{
-        changes::{Changes, GroupsWindow, ShardWindow},
+        changes::{Changes, Gathered, GroupsWindow, Missed, ShardWindow},
         message::Reply,
         refusal::{Cause, Refusal},
     },
@@ -51,42 +53,61 @@ const MOST_KEPT_BYTES: usize = 64 << 20;
 /// What a commit takes beside its rows.
 const COMMIT_BYTES: usize = 100;
 
-/// A shard's rows from one moment to another.
-struct Stretch {
+/// A shard's changes from one moment to another.
+struct Stretch<T> {
     moments: std::ops::Range<u64>,
-    found: FoundRows,
+    found: Found<T>,
     bytes: usize,
 }
 
-#[derive(Default)]
-struct Kept {
+struct Kept<T> {
     /// At most one for each shard, with when it was last used.
-    stretches: Map<ShardId, (Arc<Stretch>, Instant)>,
+    stretches: Map<ShardId, (Arc<Stretch<T>>, Instant)>,
     bytes: usize,
 }
 
-/// A window in the making. It ends earlier as it fills.
-struct Gathering {
-    after: u64,
-    through: u64,
-    found: Vec<(ShardId, Rows)>,
-    bytes: usize,
-    most_bytes: usize,
-}
-
-impl Gathering {
-    fn new(after: Timestamp, through: Timestamp, most_bytes: usize) -> Mutex<Self> {
-        Mutex::new(Self { after: after.0, through: through.0, found: Vec::new(), bytes: 0, most_bytes })
+impl<T> Kept<T> {
+    fn new() -> Arc<Mutex<Self>> {
+        Arc::new(Mutex::new(Self { stretches: Map::default(), bytes: 0 }))
     }
 
-    fn add(&mut self, shard: &ShardId, rows: &[Rows], is_wanted: bool) {
-        for rows in rows {
-            if rows.stamp > self.through {
+    fn lapse(&mut self, now: Instant) {
+        self.stretches.retain(|_, (_, used_at)| now - *used_at < KEEP_FOR);
+        self.bytes = self.stretches.values().map(|(stretch, _)| stretch.bytes).sum();
+    }
+}
+
+type IsWanted<'w> = dyn Fn(&ShardId) -> bool + Sync + 'w;
+
+/// A window in the making. It ends earlier as it fills.
+struct Gathering<T> {
+    after: u64,
+    through: u64,
+    found: Vec<(ShardId, T)>,
+    bytes: usize,
+    most_bytes: usize,
+    kept: Arc<Mutex<Kept<T>>>,
+}
+
+impl<T: Extract> Gathering<T> {
+    fn new(
+        after: Timestamp,
+        through: Timestamp,
+        most_bytes: usize,
+        kept: &Arc<Mutex<Kept<T>>>,
+    ) -> Mutex<Self> {
+        let (after, through, kept) = (after.0, through.0, kept.clone());
+        Mutex::new(Self { after, through, found: Vec::new(), bytes: 0, most_bytes, kept })
+    }
+
+    fn add(&mut self, shard: &ShardId, changes: &[T], is_wanted: bool) {
+        for change in changes {
+            if change.stamp() > self.through {
                 break;
             }
-            let rows = if is_wanted { rows.clone() } else { rows.withheld() };
-            self.bytes += COMMIT_BYTES + rows.size_in_bytes();
-            self.found.push((shard.clone(), rows));
+            let change = if is_wanted { change.clone() } else { change.withheld() };
+            self.bytes += COMMIT_BYTES + change.size_in_bytes();
+            self.found.push((shard.clone(), change));
             if self.bytes > 2 * self.most_bytes {
                 self.cut();
             }
@@ -97,19 +118,19 @@ impl Gathering {
         if self.bytes <= self.most_bytes {
             return;
         }
-        self.found.sort_by_key(|(_, rows)| rows.stamp);
+        self.found.sort_by_key(|(_, change)| change.stamp());
         let mut bytes = 0;
-        let last = self.found.iter().find(|(_, rows)| {
-            bytes += COMMIT_BYTES + rows.size_in_bytes();
+        let last = self.found.iter().find(|(_, change)| {
+            bytes += COMMIT_BYTES + change.size_in_bytes();
             bytes >= self.most_bytes
         });
-        self.end_by(last.map_or(self.through, |(_, rows)| rows.stamp));
+        self.end_by(last.map_or(self.through, |(_, change)| change.stamp()));
         self.bytes = self.most_bytes;
     }
 
     fn end_by(&mut self, moment: u64) {
         self.through = self.through.min(moment);
-        self.found.retain(|(_, rows)| rows.stamp <= self.through);
+        self.found.retain(|(_, change)| change.stamp() <= self.through);
     }
 }
 
@@ -122,7 +143,8 @@ pub struct Feeder {
     prover: Arc<Prover>,
     shards: Arc<Shards>,
     past: Arc<Past>,
-    kept: Mutex<Kept>,
+    kept_rows: Arc<Mutex<Kept<Rows>>>,
+    kept_deltas: Arc<Mutex<Kept<Logged>>>,
     pub rooms: FeedRooms,
 }
 
@@ -143,7 +165,8 @@ impl Feeder {
             prover: prover.clone(),
             shards: shards.clone(),
             past: past.clone(),
-            kept: Mutex::default(),
+            kept_rows: Kept::new(),
+            kept_deltas: Kept::new(),
             rooms: FeedRooms::new(&cx.shared.front.transit),
         }
     }
@@ -159,7 +182,7 @@ impl Feeder {
             self.host.sleep(TICK / 2).await;
         }
         let through = self.shared.clock.now();
-        let gathering = Gathering::new(after.unwrap_or(through), through, MOST_BYTES_OF_ONE);
+        let gathering = Gathering::new(after.unwrap_or(through), through, MOST_BYTES_OF_ONE, &self.kept_rows);
         let (proof, identity) = self.gather(shard, &gathering, true).await?;
         let mut gathering = gathering.into_inner();
         gathering.cut();
@@ -173,14 +196,35 @@ impl Feeder {
     }
 
     pub async fn of_groups(&self, asked: GroupsWindow) -> Result<Reply, Refusal> {
+        let (patterns, through) = (Patterns::new(&asked.patterns), asked.through);
+        let (proof, gathering, missed) =
+            self.gather_groups(asked, &self.kept_rows, &|name| patterns.cover(&name.0)).await?;
+        let window = self.finish(gathering, through, true).await?;
+        Ok(Reply::Changes(proof.covers(Box::new(Changes { window, missed }))))
+    }
+
+    /// Of every database, whatever the patterns say.
+    pub async fn deltas_of_groups(&self, asked: GroupsWindow) -> Result<Reply, Refusal> {
+        let (proof, mut gathering, missed) = self.gather_groups(asked, &self.kept_deltas, &|_| true).await?;
+        gathering.cut();
+        let gathered = Gathered { found: gathering.found, through: Timestamp(gathering.through), missed };
+        Ok(Reply::Deltas(proof.covers(Box::new(gathered))))
+    }
+
+    async fn gather_groups<T: Extract>(
+        &self,
+        asked: GroupsWindow,
+        kept: &Arc<Mutex<Kept<T>>>,
+        is_wanted: &IsWanted<'_>,
+    ) -> Result<(Proof, Gathering<T>, Missed), Refusal> {
         self.health.check()?;
         // Whatever is opened from here on, by us or by a successor, is written after the window.
         self.shared.clock.observe(asked.through);
         let proof = self.prover.settle(Ticket { gate: self.log.confirm(), depends_on: None }, false).await?;
-        let gathering = Gathering::new(asked.after, asked.through, asked.most_bytes);
-        let (patterns, shared) = (&Patterns::new(&asked.patterns), &gathering);
+        let gathering = Gathering::new(asked.after, asked.through, asked.most_bytes, kept);
+        let shared = &gathering;
         let miss = |(id, resolve)| async move {
-            match self.gather_group(id, resolve, shared, patterns).await {
+            match self.gather_group(id, resolve, shared, is_wanted).await {
                 Ok(()) => Ok(Vec::new()),
                 Err(Refusal::Elsewhere(holder)) => Ok(vec![(id, Some(holder))]),
                 Err(Refusal::Retry(..)) => Ok(vec![(id, None)]),
@@ -192,16 +236,15 @@ impl Feeder {
         let (mut gathering, in_part) =
             (gathering.into_inner(), BTreeSet::from_iter(missed.iter().map(|it| it.0)));
         gathering.found.retain(|(shard, _)| in_part.is_empty() || !in_part.contains(&shard.group()));
-        let window = self.finish(gathering, asked.through, true).await?;
-        Ok(Reply::Changes(proof.covers(Box::new(Changes { window, missed }))))
+        Ok((proof, gathering, missed))
     }
 
-    async fn gather_group(
+    async fn gather_group<T: Extract>(
         &self,
         id: GroupId,
         resolve: bool,
-        gathering: &Mutex<Gathering>,
-        patterns: &Patterns,
+        gathering: &Mutex<Gathering<T>>,
+        is_wanted: &IsWanted<'_>,
     ) -> Result<(), Refusal> {
         tokio::task::consume_budget().await;
         let group = match self.shards.groups.get(id).filter(|group| group.is_won.get() == Some(&true)) {
@@ -238,16 +281,16 @@ impl Feeder {
         };
         let gather = |name: ShardId| async move {
             let shard = self.shards.open(&name, false, true, Some(crate::rpc::place::LOCK_PATIENCE)).await?;
-            self.gather(&shard, gathering, patterns.cover(&name.0)).await.map(drop)
+            self.gather(&shard, gathering, is_wanted(&name)).await.map(drop)
         };
         stream::iter(changed).map(gather).buffer_unordered(SHARDS_OF_A_GROUP_AT_ONCE).try_collect().await
     }
 
     /// Also says which database the shard held at the window's end, unless that is no longer in memory.
-    async fn gather(
+    async fn gather<T: Extract>(
         &self,
         shard: &Shard,
-        gathering: &Mutex<Gathering>,
+        gathering: &Mutex<Gathering<T>>,
         is_wanted: bool,
     ) -> Result<(Proof, Option<DatabaseId>), Refusal> {
         let (mut reached, through) = {
@@ -263,21 +306,21 @@ impl Feeder {
         self.health.within_deadline(shard.witnessed.wait()).await?;
         let mut stretches = 0..MOST_STRETCHES;
         while reached < gathering.lock().through {
-            if let Some(FoundRows { rows, lost_through }) = shard.with_past(|past| past.recent_rows(reached))
-            {
+            if let Some(Found { changes, lost_through }) = shard.with_past(|past| past.recent(reached)) {
                 expect_rows(&shard.id, is_wanted && lost_through > reached)?;
-                gathering.lock().add(&shard.id, &rows, is_wanted);
+                gathering.lock().add(&shard.id, &changes, is_wanted);
                 break;
             } else if stretches.next().is_none() {
                 gathering.lock().end_by(reached);
                 break;
             }
-            let Stretch { moments, found: FoundRows { rows, lost_through }, .. } =
-                &*Box::pin(self.stretch(shard, reached, through)).await?;
+            let kept = gathering.lock().kept.clone();
+            let Stretch { moments, found: Found { changes, lost_through }, .. } =
+                &*Box::pin(self.stretch(shard, reached, through, &kept)).await?;
             expect_rows(&shard.id, is_wanted && *lost_through > reached)?;
             gathering.lock().add(
                 &shard.id,
-                &rows[rows.partition_point(|it| it.stamp <= reached)..],
+                &changes[changes.partition_point(|it| it.stamp() <= reached)..],
                 is_wanted,
             );
             reached = moments.end;
@@ -285,21 +328,26 @@ impl Feeder {
         Ok((proof, (version.stamp <= through).then(|| DatabaseId::of(&version.state))))
     }
 
-    async fn stretch(&self, shard: &Shard, after: u64, through: Timestamp) -> Result<Arc<Stretch>, Refusal> {
-        if let Some((stretch, used_at)) = self.kept.lock().stretches.get_mut(&shard.id)
+    async fn stretch<T: Extract>(
+        &self,
+        shard: &Shard,
+        after: u64,
+        through: Timestamp,
+        kept: &Mutex<Kept<T>>,
+    ) -> Result<Arc<Stretch<T>>, Refusal> {
+        if let Some((stretch, used_at)) = kept.lock().stretches.get_mut(&shard.id)
             && stretch.moments.contains(&after)
         {
             *used_at = self.host.now();
             return Ok(stretch.clone());
         }
-        let (found, end) = match self.health.within_deadline(shard.past().stored_rows(after)).await? {
+        let (found, end) = match self.health.within_deadline(shard.past().stored::<T>(after)).await? {
             Ok(stored) => stored,
             Err(error) => return Err(self.judge_loss(&shard.id, after, error).await),
         };
         let bytes =
-            COMMIT_BYTES + found.rows.iter().map(|rows| COMMIT_BYTES + rows.size_in_bytes()).sum::<usize>();
-        let (stretch, kept) =
-            (Arc::new(Stretch { moments: after..end, found, bytes }), &mut *self.kept.lock());
+            COMMIT_BYTES + found.changes.iter().map(|it| COMMIT_BYTES + it.size_in_bytes()).sum::<usize>();
+        let (stretch, kept) = (Arc::new(Stretch { moments: after..end, found, bytes }), &mut *kept.lock());
         kept.bytes -= kept.stretches.remove(&shard.id).map_or(0, |(earlier, _)| earlier.bytes);
         let may_be_cut = end > through.0 || bytes > MOST_BYTES_OF_ONE;
         if may_be_cut && kept.bytes + bytes <= MOST_KEPT_BYTES.min(self.shared.budget.dirty / 4) {
@@ -317,7 +365,7 @@ impl Feeder {
 
     async fn finish(
         &self,
-        mut gathering: Gathering,
+        mut gathering: Gathering<Rows>,
         asked_through: Timestamp,
         is_for_fleet: bool,
     ) -> Result<Window, Refusal> {
@@ -344,9 +392,8 @@ impl Feeder {
     }
 
     pub fn lapse(&self, now: Instant) {
-        let kept = &mut *self.kept.lock();
-        kept.stretches.retain(|_, (_, used_at)| now - *used_at < KEEP_FOR);
-        kept.bytes = kept.stretches.values().map(|(stretch, _)| stretch.bytes).sum();
+        self.kept_rows.lock().lapse(now);
+        self.kept_deltas.lock().lapse(now);
     }
 }
 
@@ -356,8 +403,8 @@ fn expect_rows(shard: &ShardId, are_lost: bool) -> Result<(), Refusal> {
         return Ok(());
     }
     let problem = format!(
-        "database \"{shard}\" was damaged, and DROP DATABASE has given up changes that this slot has yet to send. \
-         Make the slot again, and copy the tables afresh"
+        "database \"{shard}\" was damaged, and DROP DATABASE has given up changes that have yet to be sent. \
+         Make the slot again and copy the tables afresh, or seed a new standby"
     );
     Err(Refusal::failed(SqlState::CORRUPT, problem))
 }

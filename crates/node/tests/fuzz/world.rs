@@ -173,6 +173,7 @@ impl World {
             disk_cache: None,
             front: front::Config::default(),
             tuning: Tuning { threads_may_block: false, ..tuning },
+            is_standby: false,
         };
         let node = Node::start_with(host.clone(), bucket, self.listen(address), pages, config).await;
         Running { node, host, killed }

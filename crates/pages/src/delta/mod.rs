@@ -67,10 +67,17 @@ impl Difference {
         self.rows = Some(Box::new(Attached { transaction: 0, identity, pieces, is_staged: false }));
     }
 
+    /// One that has been [detached](crate::PageStore::detach) from another bucket. It keeps its rows and their transaction.
+    pub fn shipped(logged: Bytes) -> Self {
+        Self { rows: Attached::of(&logged).map(Box::new), ..crate::without_rows(logged).into() }
+    }
+
     /// See [`Rows::transaction`](crate::Rows::transaction). Returns the number, or zero if it has no rows.
     pub fn set_transaction(&mut self, number: impl FnOnce() -> u64) -> u64 {
         let Some(rows) = &mut self.rows else { return 0 };
-        rows.transaction = number();
+        if rows.transaction == 0 {
+            rows.transaction = number();
+        }
         rows.transaction
     }
 

@@ -3,6 +3,8 @@
 //! Every node then captures the rows that it changes, and the record keeps the *roll* of the groups that exist, so that a
 //! reader finds a new one without listing them all. The roll is opened before it is filled from a listing, and whoever
 //! has filed a new name looks for a roll before the first write. `models/feed.py` checks that.
+//!
+//! A standby needs the roll but no rows. So it has one of its own, which is kept for ever once a shipper has asked for it.
 
 use bucket::envelope::Corrupt;
 use serde::{Deserialize, Serialize};
@@ -34,7 +36,32 @@ pub struct Following {
     pub roll: Roll,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct KeptRoll {
+    is_whole: bool,
+    roll: Roll,
+}
+
 impl Retention {
+    /// Every group that had been written when we last read the record. The first call in a cluster's life lists them.
+    pub async fn kept_roll(&self) -> Result<Vec<GroupId>, Corrupt> {
+        let known = self.known.lock().kept_roll;
+        if let Some(kept) = known.filter(|it| it.is_whole) {
+            return Ok(kept.roll.groups().collect());
+        }
+        let open =
+            |record: Record| Record { kept_roll: Some(record.kept_roll.unwrap_or_default()), ..record };
+        Box::pin(self.change(open)).await?;
+        let listed = crate::all_groups(&self.bucket).await;
+        let fill = |mut record: Record| {
+            let kept = record.kept_roll.get_or_insert_default();
+            listed.iter().for_each(|&group| kept.roll.add(group));
+            kept.is_whole = true;
+            record
+        };
+        Ok(Box::pin(self.change(fill)).await?.kept_roll.unwrap_or_default().roll.groups().collect())
+    }
+
     /// What we last read, however long ago.
     pub fn following(&self) -> Option<Following> {
         self.known.lock().following
@@ -72,17 +99,20 @@ impl Retention {
         self.change_following(|following| Some(following).filter(|it| it.last != seen.last)).await
     }
 
-    /// Puts a group on the roll, if the record that we last read has one. A crowd shares each change.
+    /// Puts a group on the roll, if the record that we last read has any. A crowd shares each change.
     pub async fn enrol(&self, group: GroupId) -> Result<(), Corrupt> {
-        if self.following().is_none() {
+        if self.following().is_none() && self.known.lock().kept_roll.is_none() {
             return Ok(());
         }
         self.newcomers.lock().add(group);
-        self.change_following(|mut following| {
-            self.newcomers.lock().groups().for_each(|group| following.roll.add(group));
-            Some(following)
-        })
-        .await
+        let add = |mut record: Record| {
+            let of_feed = record.following.iter_mut().map(|it| &mut it.roll);
+            for roll in of_feed.chain(record.kept_roll.iter_mut().map(|it| &mut it.roll)) {
+                self.newcomers.lock().groups().for_each(|group| roll.add(group));
+            }
+            record
+        };
+        Box::pin(self.change(add)).await.map(drop)
     }
 
     async fn change_following(&self, change: impl Fn(Following) -> Option<Following>) -> Result<(), Corrupt> {

@@ -75,7 +75,15 @@ async fn ask_restored(
     Target::new(&host, &bucket).promote().await.map_err(|error| error.to_string())?;
     let network = cluster.wires.listen(CLIENTS, &process, &advertise);
     let (front, tuning) = (front::Config::default(), cluster.setup.node.clone());
-    let config = Config { id: NodeId(1), advertise, memory_bytes: 64 << 20, disk_cache: None, front, tuning };
+    let config = Config {
+        id: NodeId(1),
+        advertise,
+        memory_bytes: 64 << 20,
+        disk_cache: None,
+        front,
+        tuning,
+        is_standby: false,
+    };
     let node = Node::start(host.clone(), bucket, network, config).await;
     let (ours, theirs) = tokio::io::duplex(64 << 10);
     host.spawn(async move { node.serve(theirs).await });

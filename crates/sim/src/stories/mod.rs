@@ -32,6 +32,7 @@ pub mod groups;
 mod handovers;
 mod indexes;
 mod joins;
+mod keys;
 mod laggards;
 mod lineages;
 mod listings;
@@ -58,6 +59,7 @@ mod sequencers;
 mod sequences;
 mod sleepers;
 mod staging;
+mod standbys;
 mod starvation;
 mod strays;
 mod takeovers;
@@ -131,6 +133,16 @@ pub static STORIES: &[Story] = &stories![
     backups::backups_are_killed_and_the_last_is_served in copies::keeping_everything,
     backups::a_backup_is_overtaken in copies::keeping_everything,
     backups::a_backup_outlasts_the_owners in copies::keeping_everything,
+    keys::a_node_of_a_copied_bucket_changes_nothing_in_its_source in trio,
+    standbys::a_storm_is_shipped in |_| {},
+    standbys::a_storm_of_large_transactions_is_shipped in staging::stage_everything,
+    standbys::a_storm_of_closings_is_shipped in closings::prepare,
+    standbys::aborts_and_late_prepares_are_shipped in aborts::prepare,
+    standbys::a_sleeper_creates_a_window_that_was_deleted in copies::keeping_everything,
+    standbys::a_standby_changes_no_page_itself in standbys::prepare_slow_purges,
+    standbys::a_slot_follows_to_the_standby in copies::keeping_everything,
+    standbys::a_dropped_database_leaves_the_standby in copies::keeping_everything,
+    standbys::a_distant_standby_is_seconds_behind in standbys::prepare_distance,
     failover::an_owner_is_killed in watched_trio,
     failover::an_owner_is_paused in watched_trio,
     failover::an_owner_is_cut_from_its_peers in watched_trio,

@@ -32,7 +32,6 @@ pub use self::{
     source::Source,
     target::{BackupError, Standing, Target},
 };
-use crate::rpc::message::Forked;
 
 /// Each later moment has less left to copy.
 const MOMENTS: usize = 4;
@@ -286,13 +285,9 @@ impl Backup {
         moment: Timestamp,
         last: &Last,
     ) -> Result<Option<Staged>, BackupError> {
-        let known = last.known(shard);
-        let Some(Forked { moment: changed_at, fork, .. }) = self.source.fork(shard, moment, known).await?
-        else {
+        let Some((changed_at, image)) = self.source.image(shard, moment, last.known(shard)).await? else {
             return Ok(None);
         };
-        let mut image = Image::empty();
-        self.source.pages.apply(&keys::shard(shard), &mut image, &fork.into_delta(None))?;
         self.stage(shard, changed_at, image, last).await.map(Some)
     }
 

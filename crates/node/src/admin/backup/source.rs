@@ -1,11 +1,11 @@
-//! What a backup asks of the running cluster.
+//! What a backup or a shipper asks of the running cluster.
 
 use std::{future::ready, sync::Arc, time::Duration};
 
 use bucket::Bucket;
 use futures::{StreamExt, TryStreamExt, stream};
 use host::{Host, Map, TICK};
-use pages::PageStore;
+use pages::{Image, PageStore};
 use parking_lot::Mutex;
 use protocol::{Directory, GroupId, IncarnationId, Members, ShardId, Timestamp, keys};
 use values::SqlState;
@@ -17,6 +17,7 @@ use crate::{
         message::{Forked, Reply, Request, Survey, Task},
         readers,
         refusal::{Cause, Refusal},
+        shipping::Shipment,
     },
     shard::storage::Snapshotted,
     times::LONGEST_OUTAGE,
@@ -33,7 +34,7 @@ pub struct Source {
     host: Host,
     bucket: Bucket,
     visitor: Visitor,
-    pub(super) pages: Arc<PageStore>,
+    pub(crate) pages: Arc<PageStore>,
     /// Those that answered when we last looked.
     nodes: tokio::sync::Mutex<Vec<Node>>,
     /// A connection for each of 40,000 databases would use up this machine's ports.
@@ -60,7 +61,7 @@ impl Source {
     }
 
     /// A moment that holds every commit so far, the retention, and every name that had held a database by then.
-    pub(super) async fn survey(&self) -> Result<(Timestamp, Duration, Vec<Name>), BackupError> {
+    pub async fn survey(&self) -> Result<(Timestamp, Duration, Vec<Name>), BackupError> {
         let Reply::Moment(moment, retention) = self.insist(|_| Request::Moment).await? else {
             return Err(BackupError::Source("a node did not name a moment".into()));
         };
@@ -91,6 +92,29 @@ impl Source {
             Reply::BackedUp(forked) => Ok(forked.into_inner().map(|forked| *forked)),
             Reply::Done => Ok(None),
             _ => Err(BackupError::Source(format!("the owner of {shard} did not give it"))),
+        }
+    }
+
+    /// The same as an image, with the stamp of that change.
+    pub async fn image(
+        &self,
+        shard: &ShardId,
+        moment: Timestamp,
+        known: Timestamp,
+    ) -> Result<Option<(Timestamp, Image)>, BackupError> {
+        let Some(Forked { moment: changed_at, fork, .. }) = self.fork(shard, moment, known).await? else {
+            return Ok(None);
+        };
+        let mut image = Image::empty();
+        self.pages.apply(&keys::shard(shard), &mut image, &fork.into_delta(None))?;
+        Ok(Some((changed_at, image)))
+    }
+
+    /// The changes after a moment, for about so long.
+    pub(crate) async fn shipment(&self, after: Timestamp, span: Duration) -> Result<Shipment, BackupError> {
+        match self.insist(|_| Request::Ship(after, span)).await? {
+            Reply::Shipment(shipment) => Ok(*shipment),
+            _ => Err(BackupError::Source("a node did not give a window".into())),
         }
     }
 

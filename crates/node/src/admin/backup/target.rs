@@ -8,6 +8,8 @@
 //! without databases, to say that it has.
 //! `models/backup.py` checks all this.
 //!
+//! A [standby](crate::shipping) begins in the same way, but its records say that nodes only follow. One more ends that.
+//!
 //! ```text
 //! cluster/backup/<number>              a record; newest first
 //! cluster/backup/<number>-installed
@@ -33,6 +35,8 @@ use pages::{CacheConfig, PageError, PageStore, Scrutiny};
 use protocol::{Epoch, Retention, ShardId, SnapshotId, Summary, Timestamp, keys};
 use serde::{Deserialize, Serialize};
 
+use crate::shipping::windows::{self, Windows};
+
 const RECORDS: &str = "cluster/backup/";
 const COPIES: &str = "cluster/backup-copy/";
 const BEGUN: &str = "/backup-begun/";
@@ -57,6 +61,14 @@ pub enum BackupError {
          `bucketbound promote` with the same --bucket"
     )]
     NotPromoted,
+    #[error("the target is a standby, which takes only what `bucketbound ship` sends")]
+    Standby,
+    #[error(
+        "{0} is damaged, and a standby needs every database: restore the object, or drop the database ({1})"
+    )]
+    Incomplete(ShardId, String),
+    #[error("the standby is further behind than the source's retention, so ship to a new place ({0})")]
+    LeftBehind(String),
     #[error("it holds no backup")]
     NoBackup,
     #[error("the first backup to this bucket has not finished: run `bucketbound backup` again")]
@@ -107,6 +119,9 @@ pub(super) struct Record {
     pub databases: BTreeMap<ShardId, Copied>,
     /// Those of the names that are known to hold a database.
     pub present: BTreeSet<ShardId>,
+    /// Whether the nodes that serve it only follow. From format 14.
+    #[serde(skip)]
+    pub is_standby: bool,
 }
 
 /// One version of a database, or of a name that no longer holds one.
@@ -128,6 +143,7 @@ impl Record {
 
     fn standing(&self) -> Standing {
         match self {
+            Self { is_standby: true, .. } => Standing::Standby,
             Self { is_served: true, .. } => Standing::Promoted,
             Self { number: 0, .. } => Standing::Reserved,
             _ => Standing::Backup,
@@ -164,9 +180,14 @@ impl Record {
     }
 
     fn decode(key: &str, bytes: &[u8]) -> Result<Self, Corrupt> {
-        let record: Self = envelope::unwrap(key, bytes)?;
+        let (record, is_standby): (Self, _) = envelope::unwrap_with(key, bytes)?;
+        let record = Self { is_standby, ..record };
         let fits = Self::number_in(key) == Some(record.number) && record.number < u64::MAX;
         if fits { Ok(record) } else { Err(Corrupt::new(key, "it belongs at another key")) }
+    }
+
+    fn encode(&self) -> Bytes {
+        envelope::wrap_with(self, &self.is_standby)
     }
 }
 
@@ -230,6 +251,8 @@ pub enum Standing {
     /// Its first backup has not finished.
     Reserved,
     Backup,
+    /// Nodes there follow the source.
+    Standby,
     Promoted,
 }
 
@@ -237,7 +260,7 @@ impl Standing {
     /// Whether a node may start there.
     pub fn expect_cluster(self) -> Result<(), BackupError> {
         match self {
-            Self::NeverATarget | Self::Promoted => Ok(()),
+            Self::NeverATarget | Self::Standby | Self::Promoted => Ok(()),
             Self::Reserved => Err(BackupError::Unfinished),
             Self::Backup => Err(BackupError::NotPromoted),
         }
@@ -246,7 +269,7 @@ impl Standing {
     /// Whether it may be promoted, for the first time or again.
     pub fn expect_backup(self) -> Result<(), BackupError> {
         match self {
-            Self::Backup | Self::Promoted => Ok(()),
+            Self::Backup | Self::Standby | Self::Promoted => Ok(()),
             Self::Reserved => Err(BackupError::Unfinished),
             Self::NeverATarget => Err(BackupError::NoBackup),
         }
@@ -255,13 +278,14 @@ impl Standing {
 
 /// A bucket that may hold backups.
 pub struct Target {
+    host: Host,
     bucket: Bucket,
     pub(super) pages: Arc<PageStore>,
 }
 
 impl Target {
     pub fn new(host: &Host, bucket: &Bucket) -> Self {
-        Self { bucket: bucket.clone(), pages: page_store(host, bucket) }
+        Self { host: host.clone(), bucket: bucket.clone(), pages: page_store(host, bucket) }
     }
 
     /// It writes nothing, and costs two listings unless the bucket has held a backup.
@@ -269,29 +293,78 @@ impl Target {
         Ok(self.read_newest().await?.map_or(Standing::NeverATarget, |(record, _)| record.standing()))
     }
 
-    /// For a node that is about to start. It finishes a promotion that was cut short.
-    pub async fn prepare_to_serve(&self) -> Result<(), BackupError> {
+    /// For a node that is about to start. It finishes a promotion that was cut short, and returns whether this is a standby.
+    pub async fn prepare_to_serve(&self) -> Result<bool, BackupError> {
         let standing = self.standing().await?;
         standing.expect_cluster()?;
-        if standing == Standing::Promoted {
-            self.promote().await?;
+        if standing == Standing::NeverATarget {
+            return Ok(false);
         }
-        Ok(())
+        Ok(self.found_cluster(false).await?.is_standby)
     }
 
-    /// Makes the newest backup a cluster, unless it is one, and returns that backup's moment.
+    /// Makes the newest backup a cluster, unless it is one, and returns that backup's moment. It leaves a standby as it is.
     pub async fn promote(&self) -> Result<Timestamp, BackupError> {
+        let record = self.found_cluster(false).await?;
+        if record.is_standby { Err(BackupError::Standby) } else { Ok(record.moment) }
+    }
+
+    /// Makes the newest backup a standby, unless it is one or has been promoted.
+    pub(crate) async fn make_standby(&self) -> Result<(), BackupError> {
+        self.found_cluster(true).await.map(drop)
+    }
+
+    /// `None` unless it is a standby.
+    pub async fn windows(&self) -> Result<Option<Windows>, BackupError> {
+        let record = self.read_newest().await?.map(|(record, _)| record);
+        Ok(record
+            .filter(|it| it.is_standby)
+            .map(|it| Windows::new(&self.host, &self.bucket, it.moment, it.retention)))
+    }
+
+    /// For a follower that has found the final window applied, which ends at `moment`.
+    pub(crate) async fn end_standby(&self, moment: Timestamp) -> Result<Timestamp, BackupError> {
+        loop {
+            let record = self.found_cluster(false).await?;
+            if !record.is_standby {
+                return Ok(record.moment);
+            }
+            self.create(&Record { number: record.number + 1, moment, is_standby: false, ..record }).await;
+        }
+    }
+
+    /// For a standby. Returns the moment from which it has gone on by itself.
+    pub async fn until_promoted(&self, look_every: Duration) -> Result<Timestamp, BackupError> {
+        loop {
+            // This stores the record's copy, so that losing one object cannot make it a standby again.
+            let record = self.newest().await?.ok_or(BackupError::NoBackup)?;
+            if !record.is_standby {
+                return Ok(record.moment);
+            }
+            while !self.has_record_after(&record).await {
+                self.host.sleep(look_every).await;
+            }
+        }
+    }
+
+    /// Lets nodes in, unless that has been done, and returns the newest record.
+    async fn found_cluster(&self, is_standby: bool) -> Result<Record, BackupError> {
         loop {
             let record = self.newest().await?.ok_or(BackupError::NoBackup)?;
             record.standing().expect_backup()?;
             if !record.is_served {
-                self.create(&Record { number: record.number + 1, is_served: true, ..record }).await;
+                let left_out = record.databases.iter().find(|(_, it)| it.changed_at == Timestamp::default());
+                if let Some((shard, _)) = left_out.filter(|_| is_standby) {
+                    return Err(BackupError::Incomplete(shard.clone(), "the backup has left it out".into()));
+                }
+                self.create(&Record { number: record.number + 1, is_served: true, is_standby, ..record })
+                    .await;
                 continue;
             }
             // The backup's manifests have no ancestors, so any earlier moment would seem to hold nothing.
             Retention::begin_at(&self.bucket, record.moment, record.retention).await;
             if record.databases.is_empty() {
-                return Ok(record.moment);
+                return Ok(record);
             }
             self.delete_uncommitted(&record).await;
             let records = record
@@ -404,8 +477,9 @@ impl Target {
         match self.read_newest().await? {
             None if has_cluster => Err(BackupError::NotABackup),
             None => Ok(false),
-            Some((record, _)) if record.is_served => Err(BackupError::Served),
+            Some((record, _)) if record.standing() == Standing::Promoted => Err(BackupError::Served),
             Some((record, _)) if record.source != source => Err(BackupError::AnotherSource),
+            Some((record, _)) if record.is_standby => Err(BackupError::Standby),
             Some(_) => Ok(true),
         }
     }
@@ -487,7 +561,7 @@ impl Target {
     }
 
     async fn create(&self, record: &Record) -> bool {
-        self.bucket.create(&Record::key(record.number), envelope::wrap(record)).await == Created::Ours
+        self.bucket.create(&Record::key(record.number), record.encode()).await == Created::Ours
     }
 
     /// The nonce of a manifest that an earlier run has staged for the same version, if there is one.
@@ -519,7 +593,7 @@ impl Target {
 
     async fn install(&self, record: &Record) -> Result<(), BackupError> {
         // With neither, the record before would pass for the newest, and the next run would mix two moments.
-        self.bucket.put(&Record::copy_key(record.number), envelope::wrap(record)).await;
+        self.bucket.put(&Record::copy_key(record.number), record.encode()).await;
         let changed = record.databases.iter().filter(|(_, copied)| copied.record == record.number);
         let installs = Vec::from_iter(changed.map(|(shard, copied)| self.install_one(shard, copied)));
         if !installs.is_empty() {
@@ -550,13 +624,13 @@ impl Target {
         Ok(())
     }
 
-    /// Checks an object by itself. `Ok(false)` if the key is not one of a backup's own.
+    /// Checks an object by itself. `Ok(false)` if the key is not one of a backup's own, or a standby's.
     pub fn check_object(key: &str, body: &Bytes) -> Result<bool, Corrupt> {
         match Record::number_in(key) {
             Some(_) if key.ends_with(INSTALLED) => Ok(true),
             Some(_) => Record::decode(key, body).map(|_| true),
             None if begun_for(key).is_some() => Ok(true),
-            None => check_staged(key, body),
+            None => Ok(check_staged(key, body)? || windows::check_object(key, body)?),
         }
     }
 }

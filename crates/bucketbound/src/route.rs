@@ -1,0 +1,117 @@
+//! The flags that say from where to where `backup` and `ship` copy, and the checks that come before anything is written.
+
+use anyhow::{Context, ensure};
+use bucket::{Bucket, Class, FORMAT_KEY, envelope};
+use host::Host;
+use node::{Backup, BackupError, ClusterKey, Source, Standing, Target};
+use pages::Scrutiny;
+
+use crate::{
+    apart,
+    aws::Elsewhere,
+    identity::Identity,
+    location::{Location, visitor},
+};
+
+/// Standbys begin with this format.
+const STANDBY_FORMAT: u8 = 14;
+
+#[derive(clap::Args)]
+pub struct Route {
+    #[command(flatten)]
+    location: Location,
+    /// Where to copy it: an empty place, or one that this command has copied the same cluster to
+    #[arg(long, env = "BUCKETBOUND_TO", value_name = "s3://NAME/PREFIX")]
+    pub to: String,
+    /// How many databases to copy at once. Fewer take less of the bucket and the nodes
+    #[arg(long, env = "BUCKETBOUND_CONCURRENCY", default_value_t = 64, value_name = "N",
+        value_parser = clap::value_parser!(u16).range(1..))]
+    concurrency: u16,
+    #[command(flatten)]
+    elsewhere: Elsewhere,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    Backup,
+    Standby,
+}
+
+impl Route {
+    /// Reserves the target for the source.
+    pub async fn open(&self, host: &Host, purpose: Purpose) -> anyhow::Result<Backup> {
+        let Self { location, to, concurrency, elsewhere } = self;
+        let from = location.open_cluster(host).await?.for_class(Class::Bulk);
+        ensure!(
+            purpose == Purpose::Backup || bucket::format::active() >= STANDBY_FORMAT,
+            "a standby needs format {STANDBY_FORMAT}: upgrade the source's nodes, and run `bucketbound upgrade --finish`"
+        );
+        let is_standby = Target::new(host, &from).standing().await.is_ok_and(|it| it == Standing::Standby);
+        ensure!(!is_standby, "{} is a standby: copy from its primary, or promote it first", location.place());
+        let visitor = visitor(host, &from).await?;
+        // For a copy of a bucket, the original's nodes would say what the original holds.
+        visitor.serving().await.ok_or(BackupError::NoNodes)?;
+        let source = Source::new(host, &from, visitor);
+        let identity = Identity::number(location, &from, &ClusterKey::read(&from).await?).await;
+        let there = location.beside(to, elsewhere.clone());
+        let open = async {
+            apart::expect(host, &from, location, &there).await?;
+            open_target(host, &there, identity, purpose).await
+        };
+        let target = open.await.with_context(|| format!("refusing {to}"))?;
+        let (concurrency, scrutiny) = (usize::from(*concurrency), Scrutiny::EveryByte);
+        Ok(Backup { host: host.clone(), source, target, concurrency, scrutiny })
+    }
+}
+
+async fn open_target(
+    host: &Host,
+    location: &Location,
+    source: u64,
+    purpose: Purpose,
+) -> anyhow::Result<Target> {
+    let bucket = location.open(host)?.for_class(Class::Bulk);
+    // A rival shipper may be reserving it, so we look for that after we have listed. One that was killed may have left a probe.
+    let is_foreign = |key: &str| key.split('/').nth(1) != Some("probe");
+    let first = async {
+        match purpose {
+            Purpose::Standby => bucket.first("", is_foreign).await,
+            Purpose::Backup => bucket.get(FORMAT_KEY).await.and(None),
+        }
+    };
+    let (first, target) = (location.reach(host, &bucket, first).await?, Target::new(host, &bucket));
+    let reserve = async {
+        // The probe writes, so a wrong place is refused first.
+        if !target.is_reserved(source).await?
+            && let Some(first) = first
+        {
+            anyhow::bail!("it is not empty: it holds {}", first.key);
+        }
+        location.probe(host, &bucket).await?;
+        target.reserve(source).await?;
+        give_format_and_key(&bucket).await
+    };
+    match reserve.await {
+        Err(error)
+            if purpose == Purpose::Standby && matches!(error.downcast_ref(), Some(BackupError::Standby)) =>
+        {
+            Ok(target)
+        }
+        reserved => reserved.map(|()| target),
+    }
+}
+
+/// It gets a key of its own, so nodes that serve it cannot pass for the source's.
+async fn give_format_and_key(bucket: &Bucket) -> anyhow::Result<()> {
+    if bucket.get(FORMAT_KEY).await.is_some_and(|found| !envelope::is_intact(&found)) {
+        eprintln!("The target's {FORMAT_KEY} was damaged, and is stored again.");
+        bucket.delete(vec![FORMAT_KEY.into()]).await;
+    }
+    bucket.raise_format(bucket::format::active()).await.map_err(anyhow::Error::msg)?;
+    if let Err(damage) = ClusterKey::adopt(bucket).await {
+        eprintln!("The target gets a new key, since no node has used this one: {damage}");
+        bucket.delete(vec![ClusterKey::OBJECT.into()]).await;
+        ClusterKey::adopt(bucket).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,30 @@
+//! A node of the primary gathers a window for a [shipper](crate::shipping), as it would for the fleet's [feed](super::feed).
+
+use std::time::Duration;
+
+use protocol::Timestamp;
+
+use super::windows::{of_groups, share_of_bytes};
+use crate::{
+    incarnation::Incarnation,
+    rpc::{changes::GroupsWindow, message::Reply, refusal::Refusal, shipping::Shipment},
+};
+
+/// The busiest database has a far larger share of the changes than one of many nodes has, and would cut every window short.
+const MOST_SHARES: usize = 16;
+
+/// The window after a moment, if no owner cuts it short, lasts for `span` or reaches the present.
+pub async fn gather(node: &Incarnation, after: Timestamp, span: Duration) -> Result<Reply, Refusal> {
+    node.shared.expect_primary()?;
+    let (timekeeper, retention) = (&node.timekeeper, &node.shared.retention);
+    // A group that is not on the roll, once every clock has passed a moment, has no write within that.
+    let present = timekeeper.agree().await?;
+    timekeeper.check_horizon(after).await?;
+    let groups = timekeeper.consult(retention.kept_roll()).await?;
+    let most_bytes = share_of_bytes(node, node.members.roster().live.len().min(MOST_SHARES));
+    let (through, patterns) = (present.min(after.plus(span)), Default::default());
+    let asked = GroupsWindow { groups: Vec::new(), after, through, patterns, most_bytes };
+    let (changes, through) = of_groups(node, groups.into_iter(), asked).await?;
+    let (is_current, retention) = (through == present, retention.known().period);
+    Ok(Reply::Shipment(Box::new(Shipment { changes, through, is_current, retention })))
+}

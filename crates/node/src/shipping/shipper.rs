@@ -1,0 +1,226 @@
+//! `ship`: seeds a standby with a backup, and then stores a window there about twice a second.
+//!
+//! It keeps nothing that the standby's bucket does not say, so it may be killed anywhere. Of several, one works while the others
+//! watch.
+
+use std::{convert::Infallible, time::Duration};
+
+use bucket::envelope::Corrupt;
+use futures::{StreamExt, TryStreamExt, stream};
+use pages::{Detached, Logged, PAGE_SIZE, PageError};
+use protocol::{ShardId, Timestamp, keys};
+use tokio::sync::{Semaphore, mpsc};
+
+use super::windows::{Runs, Window, Windows};
+use crate::{
+    admin::backup::{Backup, BackupError, Standing},
+    rpc::shipping::{Blob, Follows, Shipment, Shipped},
+};
+
+/// From the start of one window that reaches the present to the next. Each costs the primary a PUT, two LISTs, and a log write at
+/// each idle node.
+const PAUSE: Duration = Duration::from_millis(500);
+const PAUSE_IF_EMPTY: Duration = Duration::from_secs(1);
+/// A shipper that works stores a window more often than this.
+const RIVAL_PATIENCE: Duration = Duration::from_secs(2);
+/// The longest window that is asked for at first. While we are behind they grow, until they hold so many bytes.
+const USUAL_SPAN: Duration = Duration::from_secs(2);
+const AMPLE_BYTES: usize = 16 << 20;
+/// Staged changes and pieces of copies that are in memory at once.
+const LARGE_AT_ONCE: usize = 16;
+const PARTS_IN_A_PIECE: usize = 4;
+
+pub struct Shipper {
+    pub backup: Backup,
+    /// The size of the objects in which a large window, change or copy is stored.
+    pub part_bytes: usize,
+}
+
+impl Shipper {
+    pub const PART_BYTES: usize = 2 << 20;
+
+    /// Makes the target a standby, unless it is one. It has been [reserved](crate::Target::reserve).
+    pub async fn seed(&self, progress: impl Fn(u64, u64)) -> Result<(), BackupError> {
+        let target = &self.backup.target;
+        while matches!(target.standing().await?, Standing::Reserved | Standing::Backup) {
+            match self.backup.run(&progress).await {
+                Ok(report) => {
+                    if let Some((shard, damage)) = report.damaged.left_out.into_iter().next() {
+                        return Err(BackupError::Incomplete(shard, damage));
+                    }
+                    target.make_standby().await?;
+                }
+                Err(BackupError::Overtaken | BackupError::Served) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Ships until the standby is promoted, and returns the moment that it then holds. It outlasts any outage of the primary.
+    pub async fn run(&self) -> Result<Timestamp, BackupError> {
+        let (host, windows) =
+            (&self.backup.host, self.backup.target.windows().await?.ok_or(BackupError::Served)?);
+        let mut seen = None;
+        loop {
+            let last = windows.newest().await?;
+            if last.is_final {
+                windows.tidy().await;
+                return Ok(last.through);
+            }
+            // The primary would do the work of every window twice.
+            let has_rival = seen.replace(last.number).is_some_and(|seen| seen != last.number);
+            if has_rival {
+                host.sleep(RIVAL_PATIENCE).await;
+                continue;
+            }
+            let (fetched, to_store) = mpsc::channel(1);
+            tokio::select! {
+                biased;
+                Err(failure) = self.keep_fetching(last.through, fetched) => return Err(failure),
+                ours = self.keep_storing(&windows, last.number, to_store) => seen = Some(ours?),
+            }
+        }
+    }
+
+    /// The next window is fetched while the last is being stored.
+    async fn keep_fetching(
+        &self,
+        mut after: Timestamp,
+        fetched: mpsc::Sender<Shipment>,
+    ) -> Result<Infallible, BackupError> {
+        let (Backup { host, source, .. }, mut span) = (&self.backup, USUAL_SPAN);
+        loop {
+            let (room, began) =
+                (fetched.reserve().await.expect("both ends are dropped together"), host.now());
+            let shipment = match source.shipment(after, span).await {
+                Ok(shipment) => shipment,
+                Err(BackupError::Expired(why)) => return Err(BackupError::LeftBehind(why)),
+                Err(error) => {
+                    tracing::error!(%error, "the source gives no window, so the standby is falling behind");
+                    host.sleep(RIVAL_PATIENCE).await;
+                    continue;
+                }
+            };
+            let pause = match (shipment.is_current, shipment.changes.is_empty()) {
+                (false, _) => Duration::ZERO,
+                (true, false) => PAUSE,
+                (true, true) => PAUSE_IF_EMPTY,
+            };
+            span = next_span(&shipment, after, span);
+            if shipment.through > after {
+                after = shipment.through;
+                room.send(shipment);
+            }
+            host.sleep_until(began + pause).await;
+        }
+    }
+
+    /// Once it is better to begin again from the newest window, this returns the number of our last.
+    async fn keep_storing(
+        &self,
+        windows: &Windows,
+        mut number: u64,
+        mut fetched: mpsc::Receiver<Shipment>,
+    ) -> Result<u64, PageError> {
+        let host = &self.backup.host;
+        loop {
+            let Some(shipment) = host.timeout(RIVAL_PATIENCE, fetched.recv()).await.flatten() else {
+                if windows.has_one_after(number).await {
+                    return Ok(number);
+                }
+                continue;
+            };
+            number += 1;
+            let Shipment { changes, through, retention, .. } = shipment;
+            let runs = match self.detach_all(windows, number, changes).await {
+                Ok(runs) if runs.is_empty() => None,
+                Ok(runs) => {
+                    let runs = postcard::to_stdvec(&runs).expect("stored types serialize").into();
+                    Some(windows.blobs.store(number, runs, self.part_bytes).await)
+                }
+                Err(error) => {
+                    tracing::error!(%error, "a change cannot be read, so the standby is falling behind");
+                    host.sleep(RIVAL_PATIENCE).await;
+                    return Ok(number - 1);
+                }
+            };
+            if windows.create(Window { number, through, retention, is_final: false, runs }).await?.is_some() {
+                return Ok(number - 1);
+            }
+        }
+    }
+
+    async fn detach_all(
+        &self,
+        windows: &Windows,
+        number: u64,
+        changes: Vec<(ShardId, Logged)>,
+    ) -> Result<Runs, PageError> {
+        let (mut runs, mut large, turns) = (Runs::new(), Vec::new(), &Semaphore::new(LARGE_AT_ONCE));
+        for (shard, logged) in changes {
+            if logged.previous >= logged.stamp {
+                return Err(Corrupt::new(&keys::shard(&shard), "two of its changes have one stamp").into());
+            } else if logged.stands_alone() {
+                let Logged { previous, stamp, bytes } = logged;
+                let (follows, delta) = (Follows::Change(Timestamp(previous)), Blob::Inline(bytes));
+                runs.entry(shard).or_default().push(Shipped { follows, stamp: Timestamp(stamp), delta });
+            } else {
+                large.push(async move {
+                    Ok::<_, PageError>((self.detach(windows, number, &shard, logged, turns).await?, shard))
+                });
+            }
+        }
+        let mut large = stream::iter(large).buffer_unordered(LARGE_AT_ONCE);
+        while let Some((shipped, shard)) = large.try_next().await? {
+            runs.entry(shard).or_default().extend(shipped);
+        }
+        runs.values_mut().for_each(|run| run.sort_by_key(|change| change.stamp));
+        Ok(runs)
+    }
+
+    async fn detach(
+        &self,
+        windows: &Windows,
+        number: u64,
+        shard: &ShardId,
+        Logged { previous, stamp, bytes }: Logged,
+        turns: &Semaphore,
+    ) -> Result<Vec<Shipped>, PageError> {
+        let ship = |pages_before, delta| async move {
+            let follows = if pages_before == 0 {
+                Follows::Change(Timestamp(previous))
+            } else {
+                Follows::Piece(pages_before)
+            };
+            Shipped {
+                follows,
+                stamp: Timestamp(stamp),
+                delta: windows.blobs.store(number, delta, self.part_bytes).await,
+            }
+        };
+        let pieces = &match self.backup.source.pages.detach(&keys::shard(shard), bytes).await? {
+            Detached::Whole(delta) => return Ok(vec![ship(0, delta).await]),
+            Detached::Fork(pieces) => pieces,
+        };
+        let ship_piece = |length: std::ops::Range<u32>| async move {
+            let _turn = turns.acquire().await;
+            Ok(ship(length.start, pieces.read(length).await?).await)
+        };
+        let lengths = pieces.lengths((PARTS_IN_A_PIECE * self.part_bytes).div_ceil(PAGE_SIZE) as u32);
+        stream::iter(lengths).map(ship_piece).buffered(LARGE_AT_ONCE).try_collect().await
+    }
+}
+
+/// What the other owners send beyond the end of a window that one has cut short is wasted.
+fn next_span(shipment: &Shipment, after: Timestamp, asked: Duration) -> Duration {
+    let length = shipment.through.since(after);
+    let bytes: usize = shipment.changes.iter().map(|(_, logged)| logged.bytes.len()).sum();
+    if shipment.is_current {
+        USUAL_SPAN
+    } else if length < asked || bytes >= AMPLE_BYTES {
+        length.max(asked / 4).max(host::POLL_EVERY)
+    } else {
+        length.saturating_mul(2)
+    }
+}

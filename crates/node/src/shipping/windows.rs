@@ -1,0 +1,256 @@
+//! The windows in a standby's bucket.
+//!
+//! Shippers and `promote` race to create each number, and the *final* window is the one that `promote` has won. The *mark* says up
+//! to which they have all been applied, and those below it are deleted. That frees their numbers, so a sleeper can create one
+//! again. What has been read therefore counts only if the mark had not passed it.
+//!
+//! ```text
+//! cluster/standby/window/<number>                newest first. Number 0 is the backup, and is not stored
+//! cluster/standby/applied/<number>               newest first, and empty
+//! cluster/standby/part/<number>-<nonce>-<index>  of what is too large to lie in its window
+//! ```
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bucket::{
+    Bucket, Created, Listed,
+    envelope::{self, Corrupt},
+};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use host::Host;
+use pages::PageError;
+use protocol::{ShardId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::rpc::shipping::{Blob, Shipped};
+
+const WINDOWS: &str = "cluster/standby/window/";
+const MARKS: &str = "cluster/standby/applied/";
+const PARTS: &str = "cluster/standby/part/";
+/// Of one blob. A connection between regions carries about one in a tenth of a second.
+const PARTS_AT_ONCE: usize = 16;
+/// A follower that is behind applies up to so many windows together, and so many bytes beyond the first.
+const WINDOWS_AT_ONCE: u64 = 16;
+const BYTES_AT_ONCE: u64 = 32 << 20;
+
+/// Each shard's changes, in order.
+pub type Runs = BTreeMap<ShardId, Vec<Shipped>>;
+
+/// It begins where the one before ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Window {
+    pub number: u64,
+    pub through: Timestamp,
+    /// The primary's.
+    pub retention: Duration,
+    pub is_final: bool,
+    /// `None` if nothing changed.
+    pub(super) runs: Option<Blob>,
+}
+
+impl Window {
+    fn decode(key: &str, bytes: &[u8]) -> Result<Self, Corrupt> {
+        let window: Self = envelope::unwrap(key, bytes)?;
+        let fits = numbered(WINDOWS, window.number) == key && window.number < u64::MAX;
+        if fits { Ok(window) } else { Err(Corrupt::new(key, "it belongs at another key")) }
+    }
+}
+
+fn numbered(folder: &str, number: u64) -> String {
+    format!("{folder}{:020}", u64::MAX - number)
+}
+
+fn number_in(folder: &str, key: &str) -> Option<u64> {
+    let number = u64::MAX - key.strip_prefix(folder)?.parse::<u64>().ok()?;
+    (numbered(folder, number) == key).then_some(number)
+}
+
+fn part_key(window: u64, nonce: u64, index: u32) -> String {
+    format!("{PARTS}{window:016x}-{nonce:016x}-{index:016x}")
+}
+
+fn window_of_part(key: &str) -> Option<u64> {
+    pages::parse_numbers(key.strip_prefix(PARTS)?).map(|[window, _, _]| window)
+}
+
+/// Checks an object by itself. `Ok(false)` if the key is not one of ours.
+pub fn check_object(key: &str, body: &Bytes) -> Result<bool, Corrupt> {
+    if number_in(WINDOWS, key).is_some() {
+        Window::decode(key, body).map(|_| true)
+    } else if window_of_part(key).is_some() {
+        envelope::unwrap::<Bytes>(key, body).map(|_| true)
+    } else {
+        Ok(number_in(MARKS, key).is_some())
+    }
+}
+
+/// For a bucket that may once have been a standby. What a shipper sent before it was killed can land at any time.
+pub async fn tidy(host: &Host, bucket: &Bucket) {
+    Windows::new(host, bucket, Timestamp::default(), Duration::ZERO).tidy().await
+}
+
+/// The bytes of blobs, which any owner may read.
+#[derive(Clone)]
+pub struct Blobs {
+    pub host: Host,
+    pub bucket: Bucket,
+}
+
+impl Blobs {
+    /// For the window of this number, which may be created once this has returned.
+    pub async fn store(&self, window: u64, bytes: Bytes, part_bytes: usize) -> Blob {
+        if bytes.len() <= part_bytes / 8 {
+            return Blob::Inline(bytes);
+        }
+        let (nonce, parts) =
+            (self.host.random(), Vec::from_iter(bytes.chunks(part_bytes).map(|it| bytes.slice_ref(it))));
+        let blob = Blob::Stored { window, nonce, parts: parts.len() as u32, bytes: bytes.len() as u64 };
+        let store = |(index, part): (u32, Bytes)| async move {
+            let body = self.host.offload(move || envelope::wrap_tightly(&part)).await;
+            self.bucket.put(&part_key(window, nonce, index), body).await;
+        };
+        stream::iter((0..).zip(parts)).for_each_concurrent(PARTS_AT_ONCE, store).await;
+        blob
+    }
+
+    pub async fn read(&self, blob: &Blob) -> Result<Bytes, PageError> {
+        let (window, nonce, parts, bytes) = match *blob {
+            Blob::Inline(ref bytes) => return Ok(bytes.clone()),
+            Blob::Stored { window, nonce, parts, bytes } => (window, nonce, parts, bytes),
+        };
+        let read = |index| async move {
+            let key = part_key(window, nonce, index);
+            let body = self.bucket.get_sized(&key, bytes / u64::from(parts)).await;
+            let body = body.ok_or_else(|| PageError::Missing(key.clone()))?;
+            Ok::<Vec<u8>, PageError>(
+                self.host.offload(move || envelope::unwrap::<Bytes>(&key, &body)).await?.into(),
+            )
+        };
+        Ok(stream::iter(0..parts).map(read).buffered(PARTS_AT_ONCE).try_concat().await?.into())
+    }
+}
+
+/// The window at the mark, and the next few after it.
+pub struct Backlog {
+    pub applied: Window,
+    pub waiting: Vec<Window>,
+}
+
+pub struct Windows {
+    pub(super) blobs: Blobs,
+    backup: Window,
+}
+
+impl Windows {
+    /// They follow the backup of this moment.
+    pub(crate) fn new(host: &Host, bucket: &Bucket, moment: Timestamp, retention: Duration) -> Self {
+        let backup = Window { number: 0, through: moment, retention, is_final: false, runs: None };
+        Self { blobs: Blobs { host: host.clone(), bucket: bucket.clone() }, backup }
+    }
+
+    fn bucket(&self) -> &Bucket {
+        &self.blobs.bucket
+    }
+
+    async fn highest(&self, folder: &str) -> u64 {
+        let first = self.bucket().first(folder, |key| number_in(folder, key).is_some()).await;
+        first.and_then(|it| number_in(folder, &it.key)).unwrap_or(0)
+    }
+
+    async fn read(&self, number: u64) -> Result<Window, PageError> {
+        if number == 0 {
+            return Ok(self.backup.clone());
+        }
+        let key = numbered(WINDOWS, number);
+        let body = self.bucket().get(&key).await.ok_or_else(|| PageError::Missing(key.clone()))?;
+        Ok(Window::decode(&key, &body)?)
+    }
+
+    pub(super) async fn has_one_after(&self, number: u64) -> bool {
+        self.bucket().get(&numbered(WINDOWS, number + 1)).await.is_some()
+    }
+
+    /// One that was the newest during this call, or else a sleeper's, after which no window can be created that counts.
+    pub async fn newest(&self) -> Result<Window, PageError> {
+        loop {
+            let number = self.highest(WINDOWS).await;
+            let found = self.read(number).await;
+            let is_harmless = found.as_ref().is_ok_and(|window| !window.is_final);
+            if is_harmless || self.highest(WINDOWS).await == number {
+                return found;
+            }
+        }
+    }
+
+    /// Returns the window that has taken its number, if another has.
+    pub(super) async fn create(&self, window: Window) -> Result<Option<Window>, Corrupt> {
+        let key = numbered(WINDOWS, window.number);
+        let body = self.blobs.host.offload(move || envelope::wrap_tightly(&window)).await;
+        match self.bucket().create(&key, body).await {
+            Created::Ours => Ok(None),
+            Created::Taken(found) => Window::decode(&key, &found).map(Some),
+        }
+    }
+
+    /// Creates the final window, unless there is one, and returns it.
+    pub async fn close(&self) -> Result<Window, PageError> {
+        let mut last = self.newest().await?;
+        while !last.is_final {
+            let ours = Window { number: last.number + 1, is_final: true, runs: None, ..last };
+            last = match self.create(ours).await? {
+                // To list first would give a shipper the next number too.
+                Some(rival) if !rival.is_final => rival,
+                _ => self.newest().await?,
+            };
+        }
+        Ok(last)
+    }
+
+    pub async fn backlog(&self) -> Result<Backlog, PageError> {
+        loop {
+            let (mark, newest) = futures::join!(self.highest(MARKS), self.highest(WINDOWS));
+            let numbers = mark..=newest.clamp(mark, mark.saturating_add(WINDOWS_AT_ONCE));
+            let found = try_join_all(numbers.map(|number| self.read(number))).await;
+            if self.highest(MARKS).await != mark {
+                continue;
+            }
+            let (mut waiting, mut bytes) = (found?, 0);
+            let applied = waiting.remove(0);
+            waiting.retain(|window| {
+                let fits = bytes < BYTES_AT_ONCE;
+                bytes += window.runs.as_ref().map_or(0, Blob::size_in_bytes);
+                fits
+            });
+            return Ok(Backlog { applied, waiting });
+        }
+    }
+
+    pub(super) async fn runs_of(&self, window: &Window) -> Result<Runs, PageError> {
+        let Some(blob) = &window.runs else { return Ok(Runs::new()) };
+        let runs = postcard::from_bytes(&self.blobs.read(blob).await?);
+        Ok(runs.map_err(|error| Corrupt::new(&numbered(WINDOWS, window.number), error))?)
+    }
+
+    /// Every change up to the end of this window is durable in the standby's logs.
+    pub(super) async fn mark_applied(&self, number: u64) {
+        self.bucket().put(&numbered(MARKS, number), Bytes::new()).await;
+    }
+
+    /// Deletes what has been applied, with whatever shippers that lost a race have left there.
+    pub(super) async fn tidy(&self) {
+        let mark = self.highest(MARKS).await;
+        let below = |folder| async move {
+            let listed = self.bucket().list(folder, Some(&numbered(folder, mark))).await;
+            listed.into_iter().map(|it| it.key).filter(move |key| number_in(folder, key).is_some())
+        };
+        let (windows, marks, parts, newest) =
+            futures::join!(below(WINDOWS), below(MARKS), self.bucket().list(PARTS, None), self.newest());
+        // A shipper may have begun on the window after the final one.
+        let is_needed =
+            |number| number > mark && !newest.as_ref().is_ok_and(|it| it.is_final && number >= it.number);
+        let is_garbage = |Listed { key, .. }: &Listed| window_of_part(key).is_some_and(|it| !is_needed(it));
+        let parts = parts.into_iter().filter(is_garbage).map(|it| it.key);
+        self.bucket().delete(windows.chain(marks).chain(parts).collect()).await;
+    }
+}

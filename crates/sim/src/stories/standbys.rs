@@ -1,0 +1,506 @@
+//! A second cluster, in a bucket of its own, that is shipped to and promoted. It must then hold every page as the first did at one moment.
+
+use std::{cell::Cell, collections::BTreeSet, sync::Arc, time::Duration};
+
+use bucket::Bucket;
+use futures::{future::join_all, join, try_join};
+use host::Host;
+use lab::{
+    client::{Consumer, Event, Failure, Login},
+    history::Hindsight,
+};
+use node::{Backup, Shipper, Source, Target, Visitor, Windows};
+use pages::{PAGE_SIZE, Scrutiny};
+use protocol::{ShardId, Timestamp};
+use stores::Latency;
+use tokio::sync::SetOnce;
+
+use super::Step;
+use crate::{
+    Cluster, Halt, Point, Setup, Verb, aborts::storm_of_aborts, executor::Process, millis, network::CLIENTS,
+    past::skewed_storm, run::heal, secs, storm::inflict_faults,
+};
+
+/// For a seed, or for nodes to apply all that is waiting.
+const PATIENCE: Duration = secs(120);
+const WINDOWS: &str = "/standby/window/";
+/// The machine of a shipper or a promotion that is held up.
+const SLEEPER: usize = CLIENTS - 1;
+
+fn wrong(problem: impl ToString) -> Halt {
+    Halt::Wrong(problem.to_string())
+}
+
+/// A tool's process, which is killed when this is dropped.
+struct Tool {
+    process: Process,
+    host: Host,
+    machine: usize,
+}
+
+impl Tool {
+    fn start(cluster: &Cluster, machine: usize) -> Self {
+        let process = cluster.executor.start_process(machine);
+        Self { host: process.host(), process, machine }
+    }
+
+    fn bucket(&self, cluster: &Cluster) -> Bucket {
+        Bucket::new(self.host.clone(), cluster.bucket.store(self.machine, &self.process))
+    }
+
+    fn target(&self, cluster: &Cluster) -> Target {
+        Target::new(&self.host, &self.bucket(cluster))
+    }
+
+    fn source(&self, cluster: &Cluster) -> Source {
+        let (bucket, network) =
+            (self.bucket(cluster), cluster.wires.visit(self.machine, &self.process, "tool:0"));
+        Source::new(&self.host, &bucket, Visitor::new(&self.host, &bucket, network))
+    }
+}
+
+impl Drop for Tool {
+    fn drop(&mut self) {
+        self.process.kill();
+    }
+}
+
+struct Regions<'c> {
+    primary: &'c Cluster,
+    standby: Cluster,
+    operator: Tool,
+    part_bytes: usize,
+    /// Why a shipper has ended, if one has for another reason than a promotion.
+    failure: Arc<SetOnce<String>>,
+}
+
+impl<'c> Regions<'c> {
+    /// The standby's nodes have settings of their own. None is running yet, and nor is a shipper.
+    async fn seed(primary: &'c Cluster, prepare: impl FnOnce(&mut Setup)) -> Step<Self> {
+        let mut setup = Setup { storm: primary.setup.storm, ..Setup::draw(&primary.dice) };
+        prepare(&mut setup);
+        let mut standby = Cluster::new(&primary.executor, setup);
+        standby.began_as_standby = true;
+        let part_bytes = primary.dice.pick(&[PAGE_SIZE, 16 * PAGE_SIZE, Shipper::PART_BYTES]);
+        let (operator, failure) = (Tool::start(primary, CLIENTS), Arc::default());
+        let regions = Self { primary, standby, operator, part_bytes, failure };
+        let shipper = regions.shipper(&regions.operator);
+        let seed = async { shipper.backup.target.reserve(1).await.and(shipper.seed(|_, _| {}).await) };
+        primary.world.timeout(PATIENCE, seed).await.ok_or(Halt::Astray)?.map_err(wrong)?;
+        Ok(regions)
+    }
+
+    fn shipper(&self, tool: &Tool) -> Shipper {
+        let (host, source, target) =
+            (tool.host.clone(), tool.source(self.primary), tool.target(&self.standby));
+        let backup = Backup { host, source, target, concurrency: 2, scrutiny: Scrutiny::EveryByte };
+        Shipper { backup, part_bytes: self.part_bytes }
+    }
+
+    fn ship(&self, machine: usize) -> Tool {
+        let tool = Tool::start(self.primary, machine);
+        let (shipper, failure) = (self.shipper(&tool), self.failure.clone());
+        tool.host.spawn(async move {
+            match shipper.run().await {
+                Ok(_) | Err(node::BackupError::Served) => {}
+                Err(error) => drop(failure.set(error.to_string())),
+            }
+        });
+        tool
+    }
+
+    async fn start_nodes(&self) {
+        join_all((0..self.standby.setup.running).map(|node| self.standby.join(node))).await;
+    }
+
+    async fn windows(&self, tool: &Tool) -> Step<Windows> {
+        tool.target(&self.standby).windows().await.map_err(wrong)?.ok_or_else(|| wrong("it is no standby"))
+    }
+
+    async fn promote(&self) -> Step<Timestamp> {
+        Ok(self.windows(&self.operator).await?.close().await.map_err(wrong)?.through)
+    }
+
+    /// Returns once the windows hold every commit so far.
+    async fn catch_up(&self) -> Step {
+        let (present, ..) = self.operator.source(self.primary).survey().await.map_err(wrong)?;
+        let windows = self.windows(&self.operator).await?;
+        let is_there = async || windows.newest().await.is_ok_and(|newest| newest.through >= present);
+        self.primary
+            .until(PATIENCE, is_there)
+            .await
+            .then_some(())
+            .ok_or_else(|| wrong("the shipper never catches up"))
+    }
+
+    /// Returns once one of the standby's nodes has let a client in.
+    async fn await_service(&self) -> Step {
+        let standby = &self.standby;
+        let is_open = async || standby.log_in(standby.dice.within(standby.machines())).await.is_ok();
+        standby.until(PATIENCE, is_open).await.then_some(()).ok_or_else(|| wrong("the promotion never ends"))
+    }
+
+    /// Each database, the roles and the slots included, and each name that holds none.
+    async fn compare(&self, moment: Timestamp) -> Step {
+        self.await_service().await?;
+        if let Some(failure) = self.failure.get() {
+            return Err(wrong(format!("a shipper has ended: {failure}")));
+        }
+        let [first, second] = [self.primary, &self.standby].map(|cluster| self.operator.source(cluster));
+        let ((_, _, names), (present, _, more)) =
+            try_join!(first.survey(), second.survey()).map_err(wrong)?;
+        for name in BTreeSet::from_iter(names.into_iter().chain(more).map(|(name, _)| name)) {
+            let (expected, found) =
+                try_join!(file_of(&first, &name, moment), file_of(&second, &name, moment))?;
+            if expected != found {
+                let [expected, found] =
+                    [expected, found].map(|(stamp, file)| (stamp, file.len() / PAGE_SIZE));
+                return Err(wrong(format!(
+                    "{name} differs at {moment:?}: it was {expected:?}, and is {found:?}"
+                )));
+            }
+            // Any later change must be its own, such as a purge.
+            let (last, _) = file_of(&second, &name, present).await?;
+            let is_primarys =
+                async || file_of(&first, &name, last).await.is_ok_and(|(stamp, _)| stamp == last);
+            if last > moment && is_primarys().await {
+                return Err(wrong(format!("{name} has the change of {last:?}, which is after {moment:?}")));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// With the stamp of its last change.
+async fn file_of(source: &Source, name: &ShardId, moment: Timestamp) -> Step<(Timestamp, Vec<u8>)> {
+    let mut file = Vec::new();
+    let found = source.image(name, moment, Timestamp::default()).await;
+    let Some((stamp, image)) = found.map_err(|error| wrong(format!("{name}: {error}")))? else {
+        return Ok(Default::default());
+    };
+    image.export(&mut file).await.map_err(wrong)?;
+    Ok((stamp, file))
+}
+
+/// Databases are made, loaded, copied, published, thinned out and dropped, and roles and slots come and go. Many attempts fail, rightly.
+async fn churn(cluster: &Cluster, is_over: &Cell<bool>) {
+    let dice = &cluster.dice;
+    let mut made = 2;
+    while !is_over.get() {
+        let [name, other] = [(); 2].map(|()| format!("x{}", dice.within(0..made)));
+        let rows = dice.pick(&[3, 100, 1500]);
+        let load =
+            format!("SELECT n, repeat(md5(n || '{}'), 4) FROM generate_series(1, {rows}) n", dice.bits());
+        let (database, sql) = match dice.within(0..12) {
+            0..3 => {
+                made += 1;
+                let table = format!("CREATE TABLE {name}.t (n int PRIMARY KEY, v text)");
+                ("postgres", format!("CREATE DATABASE {name}; {table}; INSERT INTO {name}.t {load}"))
+            }
+            3..5 => (
+                "postgres",
+                format!(
+                    "CREATE DATABASE x{} TEMPLATE {}",
+                    dice.within(0..made),
+                    dice.pick(&[&*name, "shop"])
+                ),
+            ),
+            5 => ("postgres", format!("DROP DATABASE {name}")),
+            6 => ("postgres", format!("UPDATE {name}.t SET v = md5(v); UPDATE {other}.t SET v = v || n")),
+            7 => (
+                "postgres",
+                format!("DELETE FROM {}.t WHERE n > {}", dice.pick(&[&*name, "shop"]), dice.within(0..200)),
+            ),
+            8 => (
+                "postgres",
+                format!("CREATE ROLE r{name} LOGIN; GRANT CONNECT ON DATABASE {other} TO r{name}"),
+            ),
+            9 => (&*name, "CREATE PUBLICATION feed FOR TABLE t".into()),
+            10 => (&*name, format!("SELECT pg_create_logical_replication_slot('{name}', 'pgoutput')")),
+            _ => (&*name, "UPDATE t SET v = v".into()),
+        };
+        let send =
+            async { cluster.log_in_to(dice.within(cluster.machines()), database).await?.query(&sql).await };
+        cluster.world.timeout(secs(5), send).await;
+        cluster.sleep(dice.up_to(cluster.setup.storm / 20)).await;
+    }
+}
+
+/// Both clusters have a storm, and shippers are killed, paused and raced. The promotion comes anywhere in that, or once all is shipped.
+async fn ship_through(cluster: &Cluster, storm: impl Future<Output = Step>) -> Step {
+    let (dice, length) = (&cluster.dice, cluster.setup.storm);
+    let hindsight = Hindsight { readers: 0, copiers: dice.pick(&[0, 2]), retention: Some(secs(86_400)) };
+    cluster.workload.look_back(hindsight).await.map_err(wrong)?;
+    cluster.open_shop().await?;
+    let regions = Regions::seed(cluster, |_| {}).await?;
+    let (standby, is_over) = (&regions.standby, Cell::new(false));
+    let has_nodes = dice.chance(0.9);
+    if has_nodes {
+        regions.start_nodes().await;
+    }
+    let ship = async |machine| {
+        while !is_over.get() {
+            let shipper = regions.ship(machine);
+            cluster.sleep(dice.up_to(2 * length)).await;
+            if dice.chance(0.5) {
+                shipper.process.pause();
+                cluster.sleep(dice.up_to(length)).await;
+                shipper.process.resume();
+                cluster.sleep(dice.up_to(secs(2))).await;
+            }
+        }
+    };
+    let shippers = join_all((0..dice.pick(&[1, 1, 2])).map(|number| ship(CLIENTS - number)));
+    let storms = async {
+        let of_standby = async {
+            for _ in (0..2).filter(|_| has_nodes) {
+                inflict_faults(standby).await;
+            }
+            heal(standby);
+            standby.machines().for_each(|node| standby.start(node));
+        };
+        let of_primary = async {
+            let ended = storm.await;
+            is_over.set(true);
+            heal(cluster);
+            cluster.machines().for_each(|node| cluster.start(node));
+            ended
+        };
+        join!(of_primary, of_standby, churn(cluster, &is_over), churn(cluster, &is_over)).0
+    };
+    let early = async {
+        cluster.sleep(length / 4 + dice.up_to(length)).await;
+        let is_now = dice.chance(0.6);
+        if is_now { regions.promote().await.map(Some) } else { Ok(None) }
+    };
+    let (stormed, early, _) = join!(storms, early, shippers);
+    let moment = match stormed.and(early)? {
+        Some(moment) => moment,
+        None => {
+            let _shipper = regions.ship(CLIENTS);
+            regions.catch_up().await?;
+            regions.promote().await?
+        }
+    };
+    join!(regions.await_service(), cluster.workload.stop()).0?;
+    // What it serves must be in its bucket. Writes land up to a minute late, and new nodes soon look for those.
+    let looks_for_leftovers = dice.chance(0.3);
+    standby.machines().for_each(|node| standby.kill(node));
+    cluster.sleep(if looks_for_leftovers { secs(60) } else { Duration::ZERO }).await;
+    regions.start_nodes().await;
+    regions.compare(moment).await?;
+    // The final window stays, and so does its mark.
+    let left = || standby.bucket.keys("cluster/standby/");
+    match !looks_for_leftovers || standby.until(PATIENCE, async || left().len() == 2).await {
+        true => Ok(()),
+        false => Err(wrong(format!("{:?} are never deleted", left()))),
+    }
+}
+
+pub async fn a_storm_is_shipped(cluster: &Cluster) -> Step {
+    ship_through(cluster, skewed_storm(cluster)).await
+}
+
+pub use a_storm_is_shipped as a_storm_of_large_transactions_is_shipped;
+pub use a_storm_is_shipped as a_storm_of_closings_is_shipped;
+
+pub async fn aborts_and_late_prepares_are_shipped(cluster: &Cluster) -> Step {
+    ship_through(cluster, storm_of_aborts(cluster)).await
+}
+
+/// Window 1 has been applied and deleted when a shipper's create of it lands, or a promotion's. A reader has slept too.
+pub async fn a_sleeper_creates_a_window_that_was_deleted(cluster: &Cluster) -> Step {
+    let regions = Regions::seed(cluster, super::trio).await?;
+    let (traps, first) = (&regions.standby.traps, format!("{WINDOWS}{}", u64::MAX - 1));
+    let (reader, is_shipper) = (Tool::start(cluster, CLIENTS - 2), cluster.dice.chance(0.5));
+    let sleeper = if is_shipper { regions.ship(SLEEPER) } else { Tool::start(cluster, SLEEPER) };
+    let create = traps.stall(Point::before(Verb::Create, &first).by(SLEEPER));
+    let get = traps.stall(Point::before(Verb::Get, &first).by(reader.machine));
+    let (of_sleeper, of_reader, has_windows) =
+        (regions.windows(&sleeper).await?, regions.windows(&reader).await?, SetOnce::new());
+    let promote_late = async { if is_shipper { None } else { Some(of_sleeper.close().await) } };
+    let read_late = async {
+        has_windows.wait().await;
+        of_reader.backlog().await
+    };
+    let overtake = async {
+        let reached = cluster.reach(&create).await;
+        cluster.workload.start();
+        let shipper = regions.ship(CLIENTS);
+        let _ = (regions.catch_up().await, has_windows.set(()));
+        let reached = reached.and(cluster.reach(&get).await);
+        drop(shipper);
+        let moment = regions.promote().await;
+        regions.start_nodes().await;
+        let served = regions.await_service().await;
+        // A shipper would delete it again.
+        let _no_tidying = traps.stall(Point::before(Verb::Delete, WINDOWS));
+        drop(create);
+        cluster.sleep(secs(1)).await;
+        drop(get);
+        cluster.sleep(secs(1)).await;
+        reached.and(served).and(moment)
+    };
+    let (moment, promoted, backlog) = join!(overtake, promote_late, read_late);
+    let (moment, backlog) = (moment?, backlog.map_err(wrong)?);
+    if promoted.transpose().map_err(wrong)?.is_some_and(|it| it.through != moment) {
+        return Err(wrong("two promotions have named different moments"));
+    } else if !backlog.waiting.is_empty() {
+        return Err(wrong("a follower would apply a window that does not count"));
+    }
+    regions.compare(moment).await
+}
+
+/// The number of changed rows in the next transaction after a position, and where that ends.
+async fn next_in_feed(cluster: &Cluster, from: u64) -> Step<Result<(usize, u64), Failure>> {
+    let (stream, login) =
+        (cluster.connect(0).map_err(wrong)?, Login { database: "shop".into(), ..Login::default() });
+    let next = async {
+        let mut consumer = Consumer::start(stream, &login, "slot", "feed", from).await?;
+        loop {
+            if let Event::Transaction { changes, end, .. } = consumer.next().await? {
+                return Ok((changes.len(), end));
+            }
+        }
+    };
+    let next = cluster.world.timeout(secs(20), next).await.ok_or_else(|| wrong("the feed is silent"));
+    // Until the slot is free again.
+    cluster.sleep(secs(3)).await;
+    next
+}
+
+/// A consumer goes on at the promoted standby, unless it has had a commit that was lost.
+pub async fn a_slot_follows_to_the_standby(cluster: &Cluster) -> Step {
+    cluster.open_shop().await?;
+    let regions = Regions::seed(cluster, super::trio).await?;
+    let shipper = regions.ship(CLIENTS);
+    let mut shop = cluster.log_in_to(0, "shop").await.map_err(wrong)?;
+    for sql in [
+        "ALTER TABLE t REPLICA IDENTITY FULL",
+        "CREATE PUBLICATION feed FOR TABLE t",
+        "SELECT pg_create_logical_replication_slot('slot', 'pgoutput')",
+        "UPDATE t SET v = 'a' WHERE n = 1",
+        "UPDATE t SET v = md5(v)",
+    ] {
+        shop.query(sql).await.map_err(wrong)?;
+    }
+    regions.catch_up().await?;
+    drop(shipper);
+    let moment = regions.promote().await?;
+    shop.query("UPDATE t SET v = 'lost' WHERE n < 3").await.map_err(wrong)?;
+    let mut positions = vec![(0, 0)];
+    for last in 0..3 {
+        positions.push(next_in_feed(cluster, positions[last].1).await?.map_err(wrong)?);
+    }
+    regions.start_nodes().await;
+    regions.compare(moment).await?;
+    for pair in positions[..3].windows(2) {
+        let found = next_in_feed(&regions.standby, pair[0].1).await?.map_err(wrong)?;
+        if found != pair[1] {
+            return Err(wrong(format!(
+                "the primary's feed had {:?}, and the standby's has {found:?}",
+                pair[1]
+            )));
+        }
+    }
+    match next_in_feed(&regions.standby, positions[3].1).await? {
+        Err(failure) if failure.code() == Some("55000") => Ok(()),
+        other => Err(wrong(format!("a position among the lost commits gave {other:?}"))),
+    }
+}
+
+pub fn prepare_prompt_erasure(setup: &mut Setup) {
+    super::trio(setup);
+    (setup.node.protocol.retention, setup.node.expire_every) = (secs(20), millis(200));
+    (setup.node.snapshot_after, setup.node.purge_after) = (millis(500), Duration::ZERO);
+}
+
+/// Its nodes would purge long before the primary's do.
+pub async fn a_standby_changes_no_page_itself(cluster: &Cluster) -> Step {
+    cluster.open_shop().await?;
+    let regions = Regions::seed(cluster, prepare_prompt_erasure).await?;
+    let _shipper = regions.ship(CLIENTS);
+    regions.start_nodes().await;
+    cluster.insist("DELETE FROM shop.t WHERE n > 20").await?;
+    cluster.sleep(secs(15)).await;
+    if regions.standby.log_in(0).await.err().is_none_or(|failure| failure.code() != Some("57P03")) {
+        return Err(wrong("a standby has not refused a client"));
+    }
+    cluster.rewrite("shop").await?;
+    regions.catch_up().await?;
+    regions.compare(regions.promote().await?).await
+}
+
+pub fn prepare_slow_purges(setup: &mut Setup) {
+    super::copies::keeping_everything(setup);
+    setup.node.purge_after = secs(86_400);
+}
+
+/// The standby's nodes expire its objects by the primary's retention, which they learn from the windows.
+pub async fn a_dropped_database_leaves_the_standby(cluster: &Cluster) -> Step {
+    cluster.open_shop().await?;
+    let regions = Regions::seed(cluster, prepare_prompt_erasure).await?;
+    let _shipper = regions.ship(CLIENTS);
+    regions.start_nodes().await;
+    cluster.insist("CREATE DATABASE copy TEMPLATE shop").await?;
+    cluster.rewrite("shop").await?;
+    regions.catch_up().await?;
+    for sql in ["DROP DATABASE shop", "DROP DATABASE copy", "ALTER SYSTEM SET bucketbound.retention = '20 s'"]
+    {
+        cluster.insist(sql).await?;
+    }
+    let keys = |part| regions.standby.bucket.keys(part);
+    let pages = || keys("/pages/").into_iter().filter(|key| !key.contains("/db/d"));
+    let left = || Vec::from_iter(pages().chain(keys("/standby/part/")));
+    match cluster.until(secs(300), async || left().is_empty()).await {
+        true => Ok(()),
+        false => Err(wrong(format!("{:?} are never deleted", left()))),
+    }
+}
+
+pub fn prepare_distance(setup: &mut Setup) {
+    super::copies::keeping_everything(setup);
+    (setup.bucket_latency, setup.shape.clients, setup.shape.pause) = (Latency::S3, 4, millis(100));
+}
+
+/// Every request to the standby's bucket takes 70 ms more, even those of its own nodes.
+pub async fn a_distant_standby_is_seconds_behind(cluster: &Cluster) -> Step {
+    let far = |setup: &mut Setup| {
+        super::trio(setup);
+        setup.bucket_latency = Latency::millis(90, 150);
+    };
+    let regions = Regions::seed(cluster, far).await?;
+    let (_shipper, windows) = (regions.ship(CLIENTS), regions.windows(&regions.operator).await?);
+    regions.start_nodes().await;
+    cluster.workload.start();
+    regions.catch_up().await?;
+    let expect_lag = async |most: Duration, when: &str| {
+        let end = cluster.world.now() + secs(10);
+        while cluster.world.now() < end {
+            let asked_at = Timestamp::from_micros(cluster.world.wall_micros());
+            let lag = asked_at.since(windows.newest().await.map_err(wrong)?.through);
+            tracing::info!(?lag, when);
+            if lag > most {
+                return Err(wrong(format!("the standby is {lag:?} behind {when}")));
+            }
+        }
+        Ok(())
+    };
+    expect_lag(secs(2), "in calm").await?;
+    let node = cluster.dice.pick(&cluster.alive());
+    if cluster.dice.chance(0.5) {
+        cluster.kill(node)
+    } else {
+        cluster.pause(node)
+    }
+    expect_lag(secs(6), "while a node fails").await?;
+
+    let began = cluster.world.now();
+    let moment = regions.promote().await?;
+    regions.await_service().await?;
+    let took = cluster.world.now() - began;
+    tracing::info!(?took, "promoted");
+    cluster.wake(node);
+    regions.compare(moment).await?;
+    (took < secs(10)).then_some(()).ok_or_else(|| wrong(format!("the promotion took {took:?}")))
+}
