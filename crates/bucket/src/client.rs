@@ -111,7 +111,7 @@ impl Bucket {
     pub(crate) fn request(&self, verb: Verb, key: &str, bytes: usize, keys: usize) -> Request {
         let prefix = prefix_of(key);
         let folder = xxh3_64(key.rsplit_once('/').map_or(key, |(folder, _)| folder).as_bytes());
-        Request { class: self.class, rank: self.rank, verb, prefix, folder, bytes, keys }
+        Request { class: self.class, rank: self.rank, verb, prefix, folder, bytes, keys, is_typical: true }
     }
 
     /// For an object that is small, or at least expected to be.
@@ -127,6 +127,12 @@ impl Bucket {
         let found = self.ahead.read(key, None, Box::pin(fetch())).await?;
         // The damage may have been done on the way, and callers take it for the object's own.
         if envelope::is_damaged(&found) { fetch().await } else { Some(found) }
+    }
+
+    /// Whether the bucket says that there is no such key, to a request that is first sent after this call.
+    pub async fn is_absent(&self, key: &str) -> bool {
+        let request = Request { is_typical: false, ..self.request(Verb::Get, key, 0, 0) };
+        self.with_retries(key, request, || self.store.get(key, None)).await.is_none()
     }
 
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Option<Bytes> {

@@ -46,6 +46,18 @@ impl Bucket {
         self.first_answer(checks).await?
     }
 
+    /// Whether an object shows at once to one who has just asked for it in vain. A cache before the bucket may remember that answer.
+    pub async fn shows_new_objects(&self) -> bool {
+        let name = format!("{:016x}", self.host.random());
+        let key = format!("{}/probe/{name}/new", spread(&name));
+        let was_absent = self.is_absent(&key).await;
+        self.put(&key, FIRST).await;
+        let is_shown = was_absent && !self.is_absent(&key).await;
+        let bucket = self.clone();
+        self.host.spawn(async move { drop(bucket.delete(vec![key]).await) });
+        is_shown
+    }
+
     /// Waits for a node's first requests, unless the bucket refuses them or stays out of reach.
     pub async fn first_answer<T>(&self, requests: impl Future<Output = T>) -> Result<T, String> {
         let mut requests = pin!(requests);

@@ -140,10 +140,11 @@ impl Prover {
         self.settle(Ticket { gate: self.log.confirm(), depends_on: None }, false).await.map(drop)
     }
 
-    /// What an answer must wait for, if it came from `version` and changed nothing.
+    /// What an answer about the present must wait for, if it came from `version` and changed nothing. It does not show that our
+    /// log is unsealed, so it will not do for deleting, or for fixing a moment.
     pub fn ticket(&self, version: &Tip<Image>, reads: Reads) -> Ticket {
         match reads {
-            Reads::Confirmed => version.read(&self.log),
+            Reads::Confirmed => version.read_present(&self.log),
             Reads::Leased => version.read_leased(&self.log),
         }
     }

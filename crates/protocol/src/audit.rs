@@ -171,6 +171,7 @@ impl Audit {
                 }
             }
             "roll" => drop(rolls::decode(key, body)?),
+            "fence" => envelope::unwrap(key, body)?,
             "milestone" => {
                 envelope::unwrap::<()>(key, body)?;
                 trace.copies_begin = trace.copies_begin.or(keys::is_copy(key).then_some(Position(number)));

@@ -22,6 +22,7 @@
 //! <hash>/pages/<hash>/db/<shard>/...    the pages of snapshots (the page store again)
 //! <hash>/pack/<group>/...               both of those, of several snapshots together, while they are young
 //! <hash>/log/<incarnation>/<position>   batches and seals; from format 13 each has a copy, .copy
+//! <hash>/fence/<incarnation>/0          from format 14, its log is sealed and it may confirm no read; has a copy, .copy
 //! <hash>/truncation/<incarnation>/<number>   truncation points; from format 13 each has a copy, .copy
 //! <hash>/roll/<incarnation>/<number>    what several points have in common; each is stored twice
 //! <hash>/milestone/<incarnation>/<position>   roughly where a log begins, should its point be lost
@@ -88,13 +89,13 @@ pub(crate) fn is_signpost(key: &str) -> bool {
         || is_ours && first.rsplit_once('/').is_some_and(|(folder, _)| signpost(folder) == key)
 }
 
-/// Splits the key of a log position, a truncation point, a milestone, a roll or a segment into its kind, owner and number.
+/// Splits the key of a log position, a truncation point, a milestone, a roll, a fence or a segment into its kind, owner and number.
 pub(crate) fn parse(key: &str) -> Option<(&str, IncarnationId, u64)> {
     let [_, kind, owner, name] = key.split('/').collect::<Vec<_>>()[..] else { return None };
     let owner = IncarnationId::parse(owner)?;
     let number = match kind {
         "roll" => number_in(&folder(kind, owner, 0), key),
-        "log" | "milestone" | "truncation" => number_in(&folder(kind, owner, 0), original(key)),
+        "log" | "milestone" | "truncation" | "fence" => number_in(&folder(kind, owner, 0), original(key)),
         _ => u64::from_str_radix(original(name), 16)
             .ok()
             .filter(|&id| key == segment(owner, id) || key == spare_segment(owner, id)),
@@ -200,6 +201,12 @@ pub(crate) fn position(writer: IncarnationId, position: Position) -> String {
 /// The copy is listed right after the position itself.
 pub(crate) fn position_and_copy(writer: IncarnationId, of: Position) -> [String; 2] {
     [position(writer, of), position(writer, of) + COPY]
+}
+
+/// Both copies.
+pub(crate) fn fence(writer: IncarnationId) -> [String; 2] {
+    let key = numbered(folder("fence", writer, 0), 0);
+    [key.clone(), key + COPY]
 }
 
 pub(crate) fn is_copy(key: &str) -> bool {

@@ -28,8 +28,17 @@ pub const PARTIAL_FAULTS: [Partial; 7] = {
     [LatencyStep, LatencyRamp, OneKind, OneKind, OneSixth, LostTransfers, SlowLinks]
 };
 
-const KINDS: [&str; 8] =
-    ["/log/", "/truncation/", "/segment/", "/decision/", "/lease/", "/image/", "/pages/", "nodes/"];
+const KINDS: [&str; 9] = [
+    "/log/",
+    "/fence/",
+    "/truncation/",
+    "/segment/",
+    "/decision/",
+    "/lease/",
+    "/image/",
+    "/pages/",
+    "nodes/",
+];
 
 impl Partial {
     pub async fn inflict(self, cluster: &Cluster, node: usize, lasts: Duration) {

@@ -59,8 +59,8 @@ impl Weather {
 pub type Census = BTreeMap<(Verb, &'static str), u64>;
 
 /// Parts of keys that tell the kinds of object apart.
-pub const KINDS: [&str; 8] =
-    ["/log/", "/truncation/", "/segment/", "/decision/", "/lease/", "/image/", "nodes/", "/db/"];
+pub const KINDS: [&str; 9] =
+    ["/log/", "/fence/", "/truncation/", "/segment/", "/decision/", "/lease/", "/image/", "nodes/", "/db/"];
 
 fn kind_of(key: &str) -> &'static str {
     KINDS.into_iter().find(|kind| key.contains(kind)).unwrap_or_default()
@@ -71,6 +71,8 @@ struct Conditions {
     weather: Weather,
     unreachable_from: Set<usize>,
     conflicting: Set<usize>,
+    /// The keys that a cache before the bucket takes to be absent, if there is one.
+    misses: Option<Set<String>>,
     /// The date that the bucket's clock has stopped at.
     stopped_at: Option<i64>,
     /// From each of these moments on, the bucket's clock ran at so many percent, starting so many microseconds ahead.
@@ -137,6 +139,21 @@ impl SimulatedBucket {
     pub fn set_conflicting(&self, node: usize, conflicts: bool) {
         let conflicting = &mut self.conditions.lock().conflicting;
         let _ = if conflicts { conflicting.insert(node) } else { conflicting.remove(&node) };
+    }
+
+    /// From now on, a fence or a probe's object that a GET has missed stays hidden, which breaks the bucket's contract.
+    pub fn remember_misses(&self) {
+        self.conditions.lock().misses = Some(Set::default());
+    }
+
+    async fn get(&self, key: String, range: Option<Range<u64>>) -> Result<Option<Bytes>, Fault> {
+        let found = self.objects.get(&key, range).await?;
+        let mut conditions = self.conditions.lock();
+        let Some(misses) = &mut conditions.misses else { return Ok(found) };
+        if found.is_none() && (key.contains("/fence/") || key.contains("/probe/")) {
+            misses.insert(key.clone());
+        }
+        Ok(if misses.contains(&key) { None } else { found })
     }
 
     /// From now on, no object is listed with a later date than this moment's.
@@ -402,7 +419,8 @@ impl Access {
 
 impl Store for Access {
     fn get(&self, key: &str, range: Option<Range<u64>>) -> Reply<Option<Bytes>> {
-        self.request(Verb::Get, vec![key.into()], 0, self.bucket.objects.get(key, range))
+        let (bucket, key) = (self.bucket.clone(), key.to_owned());
+        self.request(Verb::Get, vec![key.clone()], 0, Box::pin(async move { bucket.get(key, range).await }))
     }
 
     fn put(&self, key: &str, body: Bytes) -> Reply<()> {

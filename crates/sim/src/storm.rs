@@ -359,7 +359,7 @@ fn any_point(cluster: &Cluster) -> Point {
         1 => (Verb::Receive, ""),
         2..5 => (Verb::Create, dice.pick(&["/log/", "/decision/"])),
         5..7 => (Verb::Create, dice.pick(&["/truncation/", "/decision/", "/lease/", "/image/"])),
-        7 => (Verb::Put, dice.pick(&["/segment/", "/db/", "nodes/", "/lease/"])),
+        7 => (Verb::Put, dice.pick(&["/segment/", "/db/", "nodes/", "/lease/", "/fence/"])),
         8 => (Verb::Delete, dice.pick(&KINDS)),
         _ => (dice.pick(&[Verb::Get, Verb::List]), dice.pick(&KINDS)),
     };

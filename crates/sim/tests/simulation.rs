@@ -49,6 +49,8 @@ fn the_promises_hold_in_a_storm() {
         assert!(census.contains_key(&(Verb::Delete, kind)), "nothing under {kind} was ever deleted");
     }
     assert!(census.contains_key(&(Verb::Get, "/decision/")), "no sealed term was ever read");
+    assert!(census.contains_key(&(Verb::Get, "/fence/")), "no read was ever confirmed by GET");
+    assert!(!census.contains_key(&(Verb::Delete, "/fence/")), "a fence was deleted");
 }
 
 #[test]
@@ -106,6 +108,7 @@ mod long_storm {
         storm_of_delays: 1_000..20_200,
         storm_of_aborts: 1_000..4_200,
         storm_of_audits: 1_000..4_200,
+        storm_with_quick_gets: 1_000..3_400,
         a_storm_is_fed: 1_000..2_600,
         a_storm_is_shipped: 1_000..1_640,
         storm_of_the_past: 1_000..5_800,

@@ -104,6 +104,8 @@ pub struct Request {
     pub bytes: usize,
     /// How many keys it lists or deletes.
     pub keys: usize,
+    /// Whether its latency counts. A stream of GETs that find nothing would make every PUT seem overdue.
+    pub is_typical: bool,
 }
 
 impl Request {

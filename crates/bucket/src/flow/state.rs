@@ -148,7 +148,11 @@ impl State {
         }
         if std::mem::take(&mut flight.is_timed) && kind.is_transfer {
             self.timing.note_pace(request, took, true);
-        } else if sent == flight.first_sent && !kind.is_transfer && request.keys <= FEW_KEYS {
+        } else if sent == flight.first_sent
+            && !kind.is_transfer
+            && request.keys <= FEW_KEYS
+            && request.is_typical
+        {
             self.timing.note_latency(flight.path, took, now);
         }
         // A straggler that has changed paths says nothing about either.

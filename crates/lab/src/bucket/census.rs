@@ -5,8 +5,19 @@ use std::collections::BTreeMap;
 use super::Stats;
 
 /// Keys that fit none of these count as `other`.
-const KINDS: [&str; 10] =
-    ["cluster", "nodes", "log", "truncation", "segment", "decision", "lease", "image", "pages", "pack"];
+const KINDS: [&str; 11] = [
+    "cluster",
+    "nodes",
+    "log",
+    "fence",
+    "truncation",
+    "segment",
+    "decision",
+    "lease",
+    "image",
+    "pages",
+    "pack",
+];
 
 /// The answer to `GET /_census`.
 pub type Census = BTreeMap<String, Stats>;

@@ -160,7 +160,7 @@ impl LocalTransactions {
             };
             match change {
                 // A transaction that changes nothing is a read.
-                None => return Ok((tip.read(&self.log), None, ran.results)),
+                None => return Ok((tip.read_present(&self.log), None, ran.results)),
                 // One that spills has waited its turn for each spill, and must not run again.
                 Some(Change { delta, .. })
                     if way == Way::InMemory

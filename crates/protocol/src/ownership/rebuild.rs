@@ -131,6 +131,8 @@ impl<S: Snapshots, P: RecoveryPeers> Rebuild<'_, S, P> {
                 self.recovery.fence(holder).await;
             }
         }
+        // An older build may have made that claim as it woke from an upgrade, and have stored no fence.
+        join_all(record.logs.iter().map(|&(_, holder)| self.recovery.store_fence(holder))).await;
         self.stand_in().await
     }
 

@@ -21,7 +21,7 @@ use tokio::sync::OnceCell;
 
 use super::{
     losses,
-    seal::{Tail, expect_stored, fence, seal},
+    seal::{self, Tail, expect_stored, seal},
     sealed_log::SealedLog,
 };
 use crate::{
@@ -33,7 +33,7 @@ use crate::{
     wal::{
         Entry,
         entry::Batch,
-        read_lease, rolls,
+        fence, read_lease, rolls,
         segment::{self, Chunk, SegmentName},
         truncation::{self, TruncationPoint, Unread},
     },
@@ -158,8 +158,13 @@ impl LogRecovery {
 
     /// Ends `writer`'s leases, though its log cannot be recovered. That stays possible, once the damage is mended.
     pub(crate) async fn fence(&self, writer: IncarnationId) {
-        fence(&self.bucket, writer).await;
-        read_lease::wait_out(&self.host).await;
+        seal::fence(&self.bucket, writer).await;
+        join(self.store_fence(writer), read_lease::wait_out(&self.host)).await;
+    }
+
+    /// For a log that is sealed.
+    pub(crate) async fn store_fence(&self, writer: IncarnationId) {
+        fence::store(&self.bucket, writer).await;
     }
 
     /// Drops our cached index of the log, so that the next caller reads the newest truncation point again.
@@ -230,7 +235,9 @@ impl LogRecovery {
             self.bucket.put(&keys::segment(writer, name.id), body).await;
             (name, index)
         };
-        for (name, index) in join_all(self.host.offload(compact).await.into_iter().map(store)).await {
+        let stored = join_all(self.host.offload(compact).await.into_iter().map(store));
+        // Whoever finds the final point may serve at once, so the fence comes first.
+        for (name, index) in join(stored, self.store_fence(writer)).await.0 {
             segments.push(name);
             indexes.push(index);
         }

@@ -7,7 +7,8 @@
 //! 2. Read the batches from there on, and put a *seal* in the first free position, and in each free one
 //!    within a window of it.
 //! 3. Get a decision for every prepare in those batches. One whose term is damaged stays undecided.
-//! 4. Compact the batches into one more segment, leaving out the prepares that aborted.
+//! 4. Compact the batches into one more segment, leaving out the prepares that aborted, and store the log's
+//!    [fence](crate::wal::fence).
 //! 5. Publish a *final* truncation point, which records the first seal and indexes all the segments by shard.
 //! 6. List the truncation points again, and start over unless the newest is a final one.
 //!
@@ -28,7 +29,7 @@
 //! the log's tail for itself, they would make millions of requests. That is only an optimisation: the
 //! result depends on the bucket alone, so any node may recover any log, and nodes that race agree.
 //!
-//! Once every shard in the log has a later snapshot, [`LogRecovery::collect`] deletes the log. The seals
+//! Once every shard in the log has a later snapshot, [`LogRecovery::collect`] deletes the log. The seals, the fence
 //! and the final truncation points stay for ever, so that a writer that wakes up still finds them.
 
 mod collection;

@@ -82,6 +82,10 @@ impl Fate {
         let _ = self.0.durability.set(durability);
     }
 
+    pub fn is_decided(&self) -> bool {
+        self.0.durability.initialized()
+    }
+
     pub fn gate(&self) -> Gate {
         Gate(Way::Logged(self.clone()))
     }

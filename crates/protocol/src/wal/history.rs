@@ -50,6 +50,15 @@ impl<S> Tip<S> {
         Ticket { gate, depends_on: self.depends_on.clone() }
     }
 
+    /// Like [`Tip::read`], for an answer about the present, on whose strength nothing is deleted and no moment is fixed. It may be
+    /// confirmed by [GET](super::fence).
+    pub fn read_present(&self, log: &Log) -> Ticket {
+        match self.gate.is_durable() {
+            true => Ticket { gate: log.confirm_present(), depends_on: self.depends_on.clone() },
+            false => self.read(log),
+        }
+    }
+
     /// Like [`Tip::read`], but it trusts the [read lease](super::read_lease), if that is running, in place of a
     /// confirmation. The clock is read after the version was taken, so a pause between the two does no harm.
     pub fn read_leased(&self, log: &Log) -> Ticket {

@@ -18,7 +18,7 @@ use std::{
     time::Duration,
 };
 
-use bucket::{Bucket, Class, Created, envelope};
+use bucket::{Bucket, Class, Created, envelope, format};
 use bytes::Bytes;
 use futures::{
     FutureExt,
@@ -32,6 +32,7 @@ use super::{
     carrying::{Carrier, Exposed},
     copies::{Holders, Object},
     entry::{Batch, Contents, Entry, LogObject, Parcel},
+    fence::{self, Checks, Standing},
     gate::{Durability, Fate, Gate, Positions},
     read_lease::{ReadLease, Validity},
 };
@@ -75,15 +76,23 @@ struct Waiting {
     entries: Vec<Fate>,
     /// The reads that this position, or any later one, will confirm.
     reads: Option<Fate>,
+    /// Those that a check of the fence may confirm sooner.
+    present_reads: Vec<Fate>,
 }
 
 impl Waiting {
     fn is_anyone(&self) -> bool {
-        !self.entries.is_empty() || self.reads.is_some()
+        !self.entries.is_empty()
+            || self.reads.is_some()
+            || self.present_reads.iter().any(|it| !it.is_decided())
     }
 
     fn fail(self, durability: Durability) {
-        self.entries.iter().chain(&self.reads).for_each(|fate| fate.wake(durability));
+        self.entries
+            .iter()
+            .chain(&self.reads)
+            .chain(&self.present_reads)
+            .for_each(|fate| fate.wake(durability));
     }
 }
 
@@ -96,6 +105,8 @@ struct Open {
     bytes: usize,
     /// How many appends and confirmations are waiting for this batch.
     demand: usize,
+    /// How many reads of the present have run since the last batch or check was sent. The last of `present_reads` is theirs.
+    unchecked_reads: usize,
     waiting: Waiting,
     /// The terms that it is the first to name. The next then follows at once, so that the bucket can lose either and
     /// the other still leads recovery to their decisions.
@@ -148,6 +159,7 @@ struct State {
     /// The terms of our latest prepares, oldest first.
     terms: VecDeque<Named>,
     pacer: Pacer,
+    checks: Checks,
     /// Whether a position has been sent with a copy, as all later ones then are.
     has_sent_a_copy: bool,
     /// The first such position, until its mark is stored. Only its copy shows as much, so that must not be deleted.
@@ -206,7 +218,7 @@ impl State {
             true => self.pacer.next_sparing_send(bucket),
             false => self.pacer.next_send(bucket),
         };
-        if self.open.demand > 0 {
+        if self.open.demand > 0 || self.open.unchecked_reads > 0 && !self.checks.will_do(bucket) {
             return Some(paced);
         }
         // Nothing else will carry an overdue batch, so a position is sent just for that.
@@ -273,6 +285,7 @@ pub struct Log {
     read_lease: ReadLease,
     /// Set once the bucket [shows where our copies begin](super::copies).
     shows_copies: SetOnce<()>,
+    wants_checks: Notify,
     work: Notify,
     grew: Notify,
     ended: SetOnce<&'static str>,
@@ -305,11 +318,13 @@ impl Log {
             pending_large_bytes: AtomicUsize::new(0),
             read_lease: ReadLease::default(),
             shows_copies: SetOnce::new(),
+            wants_checks: Notify::new(),
             work: Notify::new(),
             grew: Notify::new(),
             ended: SetOnce::new(),
         });
         host.duty(log.clone().write());
+        host.duty(log.clone().begin_checks());
         log
     }
 
@@ -354,9 +369,30 @@ impl Log {
         self.demand(|state| state.open.waiting.reads.get_or_insert_default().gate())
     }
 
-    /// Sends the next batch sooner, since whoever waits for it keeps others from rows or jobs meanwhile.
+    /// Confirms that no successor has served yet, by a batch or by a check of our [fence], whichever is answered first.
+    pub(super) fn confirm_present(&self) -> Gate {
+        let mut guard = self.state.lock();
+        let State { open, checks, ended, .. } = &mut *guard;
+        if *ended || !checks.is_usable() {
+            if checks.standing == Standing::Untried {
+                self.wants_checks.notify_one();
+            }
+            drop(guard);
+            return self.confirm();
+        }
+        open.unchecked_reads += 1;
+        if open.unchecked_reads == 1 {
+            open.waiting.present_reads.retain(|reads| !reads.is_decided());
+            checks.add(open.waiting.present_reads.push_mut(Fate::default()).clone());
+            self.work.notify_one();
+        }
+        open.waiting.present_reads.last().expect("the first read has added it").gate()
+    }
+
+    /// Sends the next batch or check sooner, since whoever waits for it keeps others from rows or jobs meanwhile.
     pub fn hurry(&self) {
-        if self.state.lock().pacer.hurry() {
+        let mut state = self.state.lock();
+        if state.pacer.hurry() | state.checks.hurry() {
             self.work.notify_one();
         }
     }
@@ -533,15 +569,74 @@ impl Log {
 
     async fn write(self: Arc<Self>) {
         loop {
-            let due = self.state.lock().due(self.window, &self.bucket, self.host.now());
-            match (due, self.host.now()) {
+            let (batch_at, check_at) = {
+                let state = self.state.lock();
+                let check_at = state.checks.due(state.open.demand > 0, &self.bucket);
+                (state.due(self.window, &self.bucket, self.host.now()), check_at)
+            };
+            match (batch_at.into_iter().chain(check_at).min(), self.host.now()) {
                 (None, _) => self.work.notified().await,
                 (Some(due), now) if now < due => {
                     self.host.timeout(due - now, self.work.notified()).await;
                 }
-                (Some(_), now) => self.send(now),
+                (due, now) if due == check_at => self.check_fence(now),
+                (_, now) => self.send(now),
             }
         }
+    }
+
+    /// Lets checks of the fence confirm reads, once one is wanted and they can be believed.
+    async fn begin_checks(self: Arc<Self>) {
+        self.wants_checks.notified().await;
+        while format::active() < fence::FIRST_FORMAT {
+            self.wants_checks.notified().await;
+        }
+        self.state.lock().checks.standing = Standing::Unusable;
+        let (first_batch, bucket) = (self.confirm(), self.bucket.for_class(Class::Background));
+        if !bucket.shows_new_objects().await {
+            tracing::warn!(
+                "the bucket has hidden a new object, so reads are confirmed only by writing to it"
+            );
+        } else if first_batch.wait().await == Durability::Durable {
+            self.state.lock().checks.standing = Standing::Prompt;
+        }
+    }
+
+    /// Asks for both copies of our fence. Unless neither is there, and that is known in time, the log confirms the reads.
+    fn check_fence(self: &Arc<Self>, now: Instant) {
+        let mut state = self.state.lock();
+        let (number, reads) = (state.checks.send(now), mem::take(&mut state.open.unchecked_reads));
+        if !state.checks.will_do(&self.bucket) {
+            state.open.demand += reads;
+        }
+        drop(state);
+
+        let log = self.clone();
+        self.host.duty(async move {
+            let ask = async |(copy, key): (usize, String)| {
+                let is_absent = log.bucket.at_front(Class::Read).is_absent(&key).await;
+                if is_absent {
+                    let confirmed = log.state.lock().checks.note_absence(number, copy, log.host.now() - now);
+                    confirmed.iter().for_each(Fate::mark_durable);
+                    confirmed.iter().for_each(|reads| reads.wake(Durability::Durable));
+                }
+                is_absent
+            };
+            let answers = join_all(keys::fence(log.writer).into_iter().enumerate().map(ask));
+            let standing = match log.host.timeout(2 * log.bucket.round_trip(), answers).await {
+                None => Standing::Late,
+                Some(answers) if answers.contains(&false) => Standing::Unusable,
+                Some(_) => Standing::Prompt,
+            };
+            let State { open, checks, .. } = &mut *log.state.lock();
+            if checks.is_usable() {
+                checks.standing = standing;
+            }
+            if standing != Standing::Prompt {
+                open.demand += usize::from(open.waiting.is_anyone());
+                log.work.notify_one();
+            }
+        });
     }
 
     /// Closes the open batch and starts its PUT.
@@ -550,7 +645,8 @@ impl Log {
         if state.ended {
             return;
         }
-        let Open { entries, prepares, decisions, bytes, demand, waiting, new_terms, follows_at_once } =
+        state.open.demand += state.open.unchecked_reads;
+        let Open { entries, prepares, decisions, bytes, demand, waiting, new_terms, follows_at_once, .. } =
             mem::take(&mut state.open);
         let (position, stored, terms) = (state.next, state.stored(), state.terms(&self.decisions));
         assert!(state.has_room(WINDOW), "a successor would not seal {position:?}");
@@ -561,6 +657,7 @@ impl Log {
         let (may_be_carried, body) =
             (new_terms.is_empty() && !follows_at_once, Arc::<OnceLock<_>>::default());
         state.pacer.sent(now, demand);
+        state.checks.note_batch_sent(now);
         let has_read_lease = self.has_read_lease();
         let lease_from = has_read_lease.then(|| self.host.uptime());
         let (writer, clock) = (self.writer, self.clock.now());
@@ -657,6 +754,7 @@ impl Log {
         }
         if object != Object::Copy {
             state.pacer.stored(now - sent_at);
+            state.checks.note_put(now - sent_at);
             state.carrier.note_stored(position, now - sent_at, now);
         }
         // An entry needs no later batch than its own.
@@ -666,6 +764,7 @@ impl Log {
                 lease_from.take().inspect(|&sent_at| self.read_lease.extend(sent_at));
                 self.stored_clock.fetch_max(clock.0, Relaxed);
                 ready.extend(waiting.reads.take());
+                ready.append(&mut waiting.present_reads);
             }
             let is_held =
                 its == position || (copy_carries || object != Object::Copy) && carries.contains(its);

@@ -17,7 +17,8 @@
 //! Transactions do not wait for the bucket while they hold a shard's lock. They build on the newest
 //! version in memory, the *tip*, and only their answers wait. [`History`] holds those versions, and
 //! gives each answer a [`Ticket`] to wait on. A read waits too, for a position first sent after it
-//! ran, which *confirms* that the log had not been sealed at the time.
+//! ran, which *confirms* that the log had not been sealed at the time. Or it finds by GET that no successor has stored
+//! the log's [fence], which is quicker and cheaper.
 //!
 //! A log of small batches is slow to recover, so the [`Compactor`] regroups it by shard into *segments*,
 //! publishes a *truncation point* that says where the log now begins, and only then deletes what lies
@@ -29,6 +30,7 @@ mod carrying;
 mod compactor;
 mod copies;
 pub(crate) mod entry;
+pub(crate) mod fence;
 mod gate;
 mod history;
 mod holdings;

@@ -25,6 +25,7 @@ mod errands;
 mod expiry;
 mod failover;
 mod feed;
+mod fences;
 mod following;
 mod functions;
 mod gray;
@@ -301,6 +302,15 @@ pub static STORIES: &[Story] = &stories![
     expiry::two_deposed_owners_publish_rival_snapshots in expiry::with_unhurried_snapshots,
     expiry::a_dropped_database_is_erased in expiry::keep_for_a_while,
     expiry::a_dropped_database_is_erased_without_an_owner in expiry::keep_for_a_while,
+    fences::storm_with_quick_gets in fences::make_gets_quicker,
+    fences::a_fence_is_slow_to_be_stored in trio,
+    fences::the_bucket_loses_one_copy_of_a_fence in trio,
+    fences::old_gets_are_answered_after_the_fence in trio,
+    fences::a_deposed_owner_cannot_read_its_fence in trio,
+    fences::an_owner_cannot_read_its_fence in trio,
+    fences::a_deposed_owner_reads_after_its_log_is_collected in trio,
+    fences::a_cache_remembers_that_there_was_no_fence in trio,
+    moments::a_moment_is_read_where_gets_confirm in moments::prepare,
     reads::storm_with_leased_reads in |setup| setup.reads = front::Reads::Leased,
     reads::a_deposed_owner_has_a_read_lease in reads::leased_trio,
     reads::an_owner_is_suspended_with_a_read_lease in reads::leased_trio,

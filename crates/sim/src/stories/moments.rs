@@ -146,6 +146,12 @@ pub async fn a_moment_outlives_the_node_that_read_it(cluster: &Cluster) -> Step 
     cluster.reread(peer, &moment, 0, before).await
 }
 
+/// A GET would leave the moment in no log.
+pub async fn a_moment_is_read_where_gets_confirm(cluster: &Cluster) -> Step {
+    cluster.await_checks(cluster.cast()?[0]).await?;
+    a_moment_outlives_the_node_that_read_it(cluster).await
+}
+
 /// The taker hears nothing from the giver after the moment is read, and needs nothing from its log.
 pub async fn a_moment_is_read_just_before_a_handover(cluster: &Cluster) -> Step {
     let (giver, taker) = (0, 1);
