@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """A read is confirmed by finding no fence, with no clock and no write.
 
-- Whoever has sealed a log stores both copies of its fence, and only then publishes the final point, or drops a database
+- Whoever has sealed a log stores three copies of its fence, and only then publishes the final point, or drops a database
   whose log cannot be read. Nothing deletes a fence.
-- The owner answers a read once a GET of each copy, first sent after the read ran, has found no such key.
+- The owner answers a read once GETs of two copies, first sent after the read ran, have found no such key.
 - It does so only at a bucket that shows a new object to one who has asked for it before.
 - It begins once it has heard of format 14, and a batch that it has sent since is stored.
 - A sealer that has yet to hear of format 14 asks the bucket after it has sealed, and stores no fence in format 13.
@@ -19,7 +19,7 @@ from typing import NamedTuple
 
 import search
 
-COPIES = (0, 1)
+COPIES = (0, 1, 2)
 IDLE, SENT, STORED, HEARD = range(4)
 # Of a sealer. It knows whether to store a fence from ASKED on.
 WAITING, SEALED, ASKED, DONE, STOPPED = range(5)
@@ -45,8 +45,8 @@ CASES = {
 }
 MISTAKES = {
     "serve-before-fence": ("takeover", "the final point is published while the fence is on its way"),
-    "one-copy-stored": ("lost-copy", "the sealer waits for only one copy"),
-    "one-copy-asked": ("lost-copy", "either copy's absence confirms a read"),
+    "two-copies-stored": ("lost-copy", "the sealer waits for only two copies"),
+    "one-copy-asked": ("lost-copy", "one copy's absence confirms a read"),
     "earlier-get": ("takeover", "a GET that was sent before the read ran confirms it"),
     "failure-is-absence": ("takeover", "a GET that fails has found no fence"),
     "unchecked-bucket": ("caching-bucket", "the owner believes any bucket"),
@@ -73,7 +73,7 @@ class State(NamedTuple):
     owner_format: int = 14
     batch: int = IDLE
     batch_format: int = 0
-    gets: tuple[int, ...] = (UNSENT, UNSENT)
+    gets: tuple[int, ...] = (UNSENT,) * 3
     are_gets_late: bool = False  # Whether they were sent after the read ran.
     read: bool | None = None  # Whether it ran after the successor's write.
     has_sealed_first: bool = False  # Whether it ran after the seal.
@@ -123,7 +123,7 @@ class Model:
         if state.read is None:
             yield "a read runs", state._replace(read=state.is_overwritten, has_sealed_first=state.is_sealed)
         if self.may_use_gets(state) and FLYING not in state.gets:
-            yield "both GETs are sent", state._replace(gets=(FLYING, FLYING), are_gets_late=state.read is not None)
+            yield "the GETs are sent", state._replace(gets=(FLYING,) * 3, are_gets_late=state.read is not None)
         for copy in (it for it in COPIES if state.gets[it] == FLYING):
             is_absent = copy not in state.fence or copy in state.missed
             missed = state.missed | {copy} if is_absent and self.case.remembers_misses else state.missed
@@ -132,9 +132,9 @@ class Model:
                 yield f"the GET of copy {copy} {word}", state._replace(gets=gets, missed=missed)
 
         good = (ABSENT, FAILED) if self.mistake == "failure-is-absence" else (ABSENT,)
-        enough = any if self.mistake == "one-copy-asked" else all
+        enough = 1 if self.mistake == "one-copy-asked" else 2
         is_in_time = state.are_gets_late or self.mistake == "earlier-get"
-        if state.read is not None and is_in_time and enough(it in good for it in state.gets):
+        if state.read is not None and is_in_time and sum(it in good for it in state.gets) >= enough:
             if state.read:
                 yield "the read is answered", state._replace(wrong="the read is stale")
             elif state.has_sealed_first and self.mistake == "get-confirms-all":
@@ -154,8 +154,8 @@ class Model:
             heard = state.sealer_format if trusts else state.format
             yield f"the sealer takes the format to be {heard}", state._replace(sealer=ASKED, sealer_format=heard)
         elif state.sealer == ASKED:
-            needed = {"serve-before-fence": 0, "one-copy-stored": 1, "no-fence-if-damaged": 0}.get(
-                self.mistake or "", 2
+            needed = {"serve-before-fence": 0, "two-copies-stored": 2, "no-fence-if-damaged": 0}.get(
+                self.mistake or "", 3
             )
             if state.sealer_format == 14:
                 yield from self.store(state, "sealer")

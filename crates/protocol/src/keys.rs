@@ -22,7 +22,7 @@
 //! <hash>/pages/<hash>/db/<shard>/...    the pages of snapshots (the page store again)
 //! <hash>/pack/<group>/...               both of those, of several snapshots together, while they are young
 //! <hash>/log/<incarnation>/<position>   batches and seals; from format 13 each has a copy, .copy
-//! <hash>/fence/<incarnation>/0          from format 14, its log is sealed and it may confirm no read; has a copy, .copy
+//! <hash>/fence/<incarnation>/<copy>     from format 14, its log is sealed and it may confirm no read; stored three times
 //! <hash>/truncation/<incarnation>/<number>   truncation points; from format 13 each has a copy, .copy
 //! <hash>/roll/<incarnation>/<number>    what several points have in common; each is stored twice
 //! <hash>/milestone/<incarnation>/<position>   roughly where a log begins, should its point be lost
@@ -95,7 +95,8 @@ pub(crate) fn parse(key: &str) -> Option<(&str, IncarnationId, u64)> {
     let owner = IncarnationId::parse(owner)?;
     let number = match kind {
         "roll" => number_in(&folder(kind, owner, 0), key),
-        "log" | "milestone" | "truncation" | "fence" => number_in(&folder(kind, owner, 0), original(key)),
+        "fence" => number_in(&fences(owner), key),
+        "log" | "milestone" | "truncation" => number_in(&folder(kind, owner, 0), original(key)),
         _ => u64::from_str_radix(original(name), 16)
             .ok()
             .filter(|&id| key == segment(owner, id) || key == spare_segment(owner, id)),
@@ -203,10 +204,13 @@ pub(crate) fn position_and_copy(writer: IncarnationId, of: Position) -> [String;
     [position(writer, of), position(writer, of) + COPY]
 }
 
-/// Both copies.
-pub(crate) fn fence(writer: IncarnationId) -> [String; 2] {
-    let key = numbered(folder("fence", writer, 0), 0);
-    [key.clone(), key + COPY]
+/// It has the hash of the log, so that neither a read nor a takeover depends on one more of the bucket's servers.
+fn fences(writer: IncarnationId) -> String {
+    log(writer).replace("/log/", "/fence/")
+}
+
+pub(crate) fn fence(writer: IncarnationId) -> [String; 3] {
+    [0, 1, 2].map(|copy| numbered(fences(writer), copy))
 }
 
 pub(crate) fn is_copy(key: &str) -> bool {

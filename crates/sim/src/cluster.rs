@@ -54,6 +54,9 @@ impl Cluster {
     pub fn new(executor: &Executor, setup: Setup) -> Self {
         let (traps, world, dice) = (Arc::<Traps>::default(), executor.world().host(), executor.dice.clone());
         let bucket = SimulatedBucket::new(executor, &traps, setup.bucket_latency);
+        if setup.remembers_misses {
+            bucket.remember_misses();
+        }
         let wires = Wires::new(executor, &traps, setup.network_latency);
         let machines = Machines::new(Mutex::new(vec![None; setup.shape.nodes]));
         let connect: Connect = {

@@ -27,6 +27,8 @@ pub struct Setup {
     /// For a load that would take many processors.
     pub work_is_free: bool,
     pub reads: front::Reads,
+    /// See [`SimulatedBucket::remember_misses`](crate::SimulatedBucket::remember_misses).
+    pub remembers_misses: bool,
 }
 
 impl Setup {
@@ -66,6 +68,7 @@ impl Setup {
             memory_bytes: 64 << 20,
             work_is_free: false,
             reads: front::Reads::Confirmed,
+            remembers_misses: false,
         }
     }
 }

@@ -142,6 +142,7 @@ impl SimulatedBucket {
     }
 
     /// From now on, a fence or a probe's object that a GET has missed stays hidden, which breaks the bucket's contract.
+    /// Nodes notice, and confirm every read by writing to their logs.
     pub fn remember_misses(&self) {
         self.conditions.lock().misses = Some(Set::default());
     }

@@ -121,7 +121,7 @@ async fn claim_past_a_damaged_log(cluster: &Cluster) -> [Trap; 2] {
 fn a_log_that_cannot_be_read_gets_a_fence() {
     in_format(14, async |cluster| {
         let _ignorance = claim_past_a_damaged_log(cluster).await;
-        assert_eq!(cluster.bucket.keys("/fence/").len(), 2);
+        assert_eq!(cluster.bucket.keys("/fence/").len(), 3);
     });
 }
 

@@ -966,6 +966,8 @@ fn a_database_whose_last_payment_cannot_be_decided_can_be_dropped() {
 #[test]
 fn a_drop_fences_an_owner_whose_truncation_point_is_damaged() {
     on_the_first_of(2, 3600 * SECOND, async |cluster| {
+        // So that each read takes a position.
+        cluster.bucket.remember_misses();
         let ([_, name], [_, log], compaction) = pay_across_nodes(cluster).await;
         drop(compaction);
         for _ in 0..1100 {
@@ -994,6 +996,8 @@ async fn fill(cluster: &Cluster) {
     cluster.sleep(60 * SECOND).await;
     assert_eq!(ask(cluster, "CREATE DATABASE branch TEMPLATE shop").await, "");
     cluster.sleep(60 * SECOND).await;
+    // So that each read takes a position.
+    cluster.bucket.remember_misses();
     restart(cluster).await;
     for _ in 0..520 {
         assert_eq!(ask(cluster, BALANCE).await, "70");
@@ -1011,7 +1015,7 @@ fn whichever_object_is_lost_or_damaged_a_database_is_right_or_names_it_and_can_b
     on_one_node(20 * SECOND, async |cluster| {
         fill(cluster).await;
         let whole = cluster.bucket.content();
-        let kinds = "/log/ /truncation/ /milestone/ /segment/ /decision/ /lease/ !witness /image/ /pages/ /pin /retention/ nodes/";
+        let kinds = "/log/ /fence/ /truncation/ /milestone/ /segment/ /decision/ /lease/ !witness /image/ /pages/ /pin /retention/ nodes/";
         kinds.split(' ').for_each(|kind| assert!(!cluster.bucket.keys(kind).is_empty(), "no {kind}"));
         for (key, is_lost) in whole.keys().flat_map(|key| [(key, true), (key, false)]) {
             cluster.bucket.restore(&whole);

@@ -1,8 +1,9 @@
-//! A log's *fence*: two objects that its sealer stores before anyone serves in its place, and that nothing deletes.
+//! A log's *fence*: an object that its sealer stores three times before anyone serves in its place, and that nothing deletes.
 //!
-//! > **A read is confirmed when a GET of each copy, first sent after the read ran, has found no such key.**
+//! > **A read is confirmed when GETs of two copies, first sent after the read ran, have found no such key.**
 //!
-//! That trusts no clock. A GET costs a twelfth of a PUT, and on S3 it takes less than half as long. But it shows less than a stored
+//! That trusts no clock, and holds though the bucket loses one copy. All three are asked for, so the slowest GET holds up nobody.
+//! A GET costs a twelfth of a PUT, and on S3 it takes less than half as long. But it shows less than a stored
 //! batch does: the log may be sealed already, and no successor learns the writer's clock from it. So it serves only answers about
 //! the present. Whoever deletes, or fixes a moment, needs [`Log::confirm`](super::Log::confirm).
 //!
@@ -20,7 +21,7 @@ use crate::{keys, names::IncarnationId};
 
 pub(super) const FIRST_FORMAT: u8 = 14;
 /// The gap between two checks, as a share of what a GET takes. `journal/confirming-reads-by-get.md` has the others that we tried.
-const GAP: f64 = 0.55;
+const GAP: f64 = 0.8;
 /// The same, for a read whose holder keeps others from rows meanwhile.
 const HURRIED_GAP: f64 = 0.12;
 /// GETs are worth sending beside a log that is being written anyway, if they take less than this share of a PUT's time.
@@ -66,7 +67,7 @@ impl Mean {
     }
 }
 
-/// A writer's *checks* for its own fence: when to send the next pair of GETs, and which reads each pair confirms.
+/// A writer's *checks* for its own fence: when to send the next three GETs, and which reads they confirm.
 #[derive(Default)]
 pub(super) struct Checks {
     pub standing: Standing,
@@ -74,7 +75,7 @@ pub(super) struct Checks {
     waiting: VecDeque<(u64, Fate)>,
     sent: u64,
     /// For each copy, the last check that has found no such key.
-    absent_at: [u64; 2],
+    absent_at: [u64; 3],
     sent_at: Option<Instant>,
     is_hurried: bool,
     batch_sent_at: Instant,
@@ -91,7 +92,7 @@ impl Checks {
         self.waiting.push_back((self.sent + 1, reads));
     }
 
-    /// Whether reads need no batch. When requests are scarce, one batch confirms more of them than two GETs do.
+    /// Whether reads need no batch. When requests are scarce, one batch confirms more of them than a check does.
     pub fn will_do(&self, bucket: &Bucket) -> bool {
         self.standing == Standing::Prompt && !bucket.are_requests_scarce()
     }
@@ -143,12 +144,16 @@ impl Checks {
     }
 
     /// A check has found no such key as this `copy`. Returns the reads that are now confirmed. A later check serves them as well
-    /// as their own, so one slow GET holds up nobody for long.
+    /// as their own.
     pub fn note_absence(&mut self, number: u64, copy: usize, took: Duration) -> Vec<Fate> {
         self.get.add(took);
         self.absent_at[copy] = number.max(self.absent_at[copy]);
-        let both_at = self.absent_at[0].min(self.absent_at[1]);
-        let count = self.waiting.partition_point(|(first, _)| *first <= both_at);
+        let count = self.waiting.partition_point(|(first, _)| self.has_passed(*first));
         self.waiting.drain(..count).map(|(_, reads)| reads).collect()
+    }
+
+    /// Whether this check, or later ones, have found two copies absent.
+    pub fn has_passed(&self, number: u64) -> bool {
+        self.absent_at.iter().filter(|&&last| last >= number).count() >= 2
     }
 }

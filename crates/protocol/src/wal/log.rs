@@ -602,7 +602,7 @@ impl Log {
         }
     }
 
-    /// Asks for both copies of our fence. Unless neither is there, and that is known in time, the log confirms the reads.
+    /// Asks for each copy of our fence. Unless two are known in time to be absent, the log confirms the reads.
     fn check_fence(self: &Arc<Self>, now: Instant) {
         let mut state = self.state.lock();
         let (number, reads) = (state.checks.send(now), mem::take(&mut state.open.unchecked_reads));
@@ -623,12 +623,13 @@ impl Log {
                 is_absent
             };
             let answers = join_all(keys::fence(log.writer).into_iter().enumerate().map(ask));
-            let standing = match log.host.timeout(2 * log.bucket.round_trip(), answers).await {
-                None => Standing::Late,
-                Some(answers) if answers.contains(&false) => Standing::Unusable,
-                Some(_) => Standing::Prompt,
-            };
+            let answers = log.host.timeout(2 * log.bucket.round_trip(), answers).await;
             let State { open, checks, .. } = &mut *log.state.lock();
+            let standing = match answers {
+                Some(answers) if answers.contains(&false) => Standing::Unusable,
+                _ if checks.has_passed(number) => Standing::Prompt,
+                _ => Standing::Late,
+            };
             if checks.is_usable() {
                 checks.standing = standing;
             }

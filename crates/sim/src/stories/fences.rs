@@ -122,11 +122,6 @@ pub async fn a_deposed_owner_reads_after_its_log_is_collected(cluster: &Cluster)
 }
 
 pub async fn a_cache_remembers_that_there_was_no_fence(cluster: &Cluster) -> Step {
-    cluster.machines().for_each(|node| cluster.kill(node));
-    cluster.bucket.remember_misses();
-    join!(cluster.join(0), cluster.join(1), cluster.join(2));
-    cluster.until(secs(30), async || cluster.serves(0, 0).await).await;
-    cluster.sleep(secs(3)).await;
     let [owner, other, _] = cluster.cast()?;
     let _never = cluster.await_patient_checks(owner).await;
     let _ignorance = cluster.make_zombie(owner);

@@ -282,14 +282,14 @@ pub static STORIES: &[Story] = &stories![
     verdicts::an_owner_stays_stuck_after_an_outage in verdicts::five,
     sealing::the_owner_dies_with_a_gap_in_its_log in carrying::without_room,
     sealing::a_duplicate_is_found_in_a_gap in carrying::without_room,
-    sealing::a_deposed_owner_goes_on_serving in trio,
+    sealing::a_deposed_owner_goes_on_serving in trio_without_gets,
     sealing::a_deposed_owner_is_asked_for_a_step in trio,
-    sealing::a_deposed_owner_writes_past_a_slow_position in trio,
-    sealing::writes_land_after_their_log_is_collected in trio,
-    sealing::an_old_write_is_answered_after_the_seal in trio,
+    sealing::a_deposed_owner_writes_past_a_slow_position in trio_without_gets,
+    sealing::writes_land_after_their_log_is_collected in trio_without_gets,
+    sealing::an_old_write_is_answered_after_the_seal in trio_without_gets,
     sealing::a_write_lands_after_its_log_is_collected in trio,
     sealing::a_sealer_sleeps_while_the_log_is_truncated in trio,
-    sealing::a_void_truncation_point_takes_a_freed_key in trio,
+    sealing::a_void_truncation_point_takes_a_freed_key in trio_without_gets,
     sealing::two_successors_claim in trio,
     sealing::two_successors_claim_by_the_index in trio,
     sealing::only_one_peer_gives_a_node_up in trio,
@@ -309,7 +309,7 @@ pub static STORIES: &[Story] = &stories![
     fences::a_deposed_owner_cannot_read_its_fence in trio,
     fences::an_owner_cannot_read_its_fence in trio,
     fences::a_deposed_owner_reads_after_its_log_is_collected in trio,
-    fences::a_cache_remembers_that_there_was_no_fence in trio,
+    fences::a_cache_remembers_that_there_was_no_fence in trio_without_gets,
     moments::a_moment_is_read_where_gets_confirm in moments::prepare,
     reads::storm_with_leased_reads in |setup| setup.reads = front::Reads::Leased,
     reads::a_deposed_owner_has_a_read_lease in reads::leased_trio,
@@ -539,6 +539,12 @@ fn trio(setup: &mut Setup) {
     (setup.node.protocol.compact_every, setup.node.protocol.trim_every) = (soon, soon);
     (setup.node.snapshot_after, setup.node.clean_up_after) = (millis(500), soon);
     (setup.node.protocol.retention, setup.node.expire_every) = (Duration::ZERO, millis(20));
+}
+
+/// Only their logs confirm their reads, as before format 14.
+fn trio_without_gets(setup: &mut Setup) {
+    trio(setup);
+    setup.remembers_misses = true;
 }
 
 /// Default settings, and every database asked often enough to time its outages.
