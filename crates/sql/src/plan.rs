@@ -194,6 +194,27 @@ pub enum Step {
     Call(Routine, Vec<Scalar>),
 }
 
+impl Step {
+    /// Makes it run its query in the general way, where rows can be counted.
+    pub fn analyze(&mut self) {
+        let query = match self {
+            Self::Query(sql) | Self::Late(Late { rows: Some(LateRows { query: sql, .. }), .. }) => sql,
+            Self::Late(_) | Self::Call(..) => return,
+            Self::Write(write) => {
+                (write.at_once, write.in_place) = (None, None);
+                match &mut write.kind {
+                    WriteKind::Insert(NewRows::Query(sql, ..), _) => sql,
+                    WriteKind::Insert(..) => return,
+                    WriteKind::Update(sql, ..) | WriteKind::Delete(sql, ..) | WriteKind::Merge(sql, ..) => {
+                        sql
+                    }
+                }
+            }
+        };
+        query.is_analyzed = true;
+    }
+}
+
 /// Outputs that are worked out over each row of a query once all have been read, or just once if there is no query.
 pub struct Late {
     pub rows: Option<LateRows>,
@@ -224,6 +245,8 @@ pub struct Sql {
     pub calls_back: bool,
     /// Whether it calls stored code that is VOLATILE or gives rows.
     pub may_have_effects: bool,
+    /// Whether it is the query of a step of an EXPLAIN ANALYZE, which counts its rows.
+    pub is_analyzed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

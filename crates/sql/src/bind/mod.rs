@@ -68,6 +68,7 @@ use host::{Map, Set};
 use sqlparser::ast;
 use values::{Result, Type, Typmod, Value, Volatility, fail};
 
+pub use barrier::mark as barrier_mark;
 pub use callee::output_arguments;
 pub use clauses::plain_arguments;
 pub use collation::check_collation;
@@ -253,6 +254,7 @@ pub fn finish(draft: &str) -> Sql {
         is_volatile: calls(&[names::CALL_VOLATILE, names::BUILTIN_VOLATILE, names::SKIPS, names::STORED]),
         calls_back,
         may_have_effects: calls(&[names::STORED_VOLATILE, names::STORED_ROWS]),
+        is_analyzed: false,
     }
 }
 
@@ -649,6 +651,9 @@ pub fn plan(
     let labelling = || Ok(Binder { labelled: Some(Vec::new()), ..binder()? });
     let (mut plan, entries) = plan_somehow(labelling, schema, explained)?;
     let (columns, runs) = ([options.column()], options.runs);
+    if runs && let Work::Steps(members, last) = &mut plan.work {
+        members.iter_mut().map(|member| &mut member.step).chain([last]).for_each(crate::plan::Step::analyze);
+    }
     Ok(Plan {
         parameters: plan.parameters.clone(),
         pinned: std::mem::take(&mut plan.pinned),

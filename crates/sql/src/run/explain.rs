@@ -4,14 +4,14 @@
 use serde_json::{Map, Value as Json};
 use values::{Result, Type, Value};
 
-use super::{Output, Runner};
+use super::{Output, Runner, Tallies, tally};
 use crate::{
     Answer, Command, Statement,
     catalog::{Catalog, Relation, Table},
     plan::{Explained, NewRows, Plan, Sql, Step, Work, WriteKind},
     plan_format::PlanFormat,
     schema::Schema,
-    sqlite::{failure, layout},
+    sqlite::{Connection, failure, layout},
 };
 
 pub fn explain(
@@ -24,13 +24,19 @@ pub fn explain(
     let Work::Steps(members, last) = &explained.plan.work else {
         unreachable!("only queries and writes are explained")
     };
-    let mut explainer = Explainer { runner, catalog: &schema.catalog, explained, lines: Vec::new() };
+    let mut explainer = Explainer {
+        runner,
+        catalog: &schema.catalog,
+        explained,
+        lines: Vec::new(),
+        tallies: Tallies::default(),
+    };
     explainer.step(last, 0)?;
     for member in members {
         explainer.lines.push((1, "CTE, run beforehand".into()));
         explainer.step(&member.step, 2)?;
     }
-    let (nodes, mut count) = (explainer.lines, None);
+    let mut nodes = explainer.lines;
     if explained.runs {
         // The client's formats are for the lines.
         let statement = Statement {
@@ -39,12 +45,15 @@ pub fn explain(
             ..statement.clone()
         };
         let carried = &mut Default::default();
-        count =
-            Some(super::steps(runner, schema, &explained.plan, members, last, &statement, carried)?.count);
+        runner.connection.context().tallies = explainer.tallies;
+        let answer = super::steps(runner, schema, &explained.plan, members, last, &statement, carried);
+        let tallies = std::mem::take(&mut runner.connection.context().tallies);
+        nodes.iter_mut().for_each(|(_, node)| node.rows = node.tally.map(|at| tallies.rows[at]));
+        nodes[0].1.rows = Some(answer?.count);
     }
     let lines = match explained.format {
-        PlanFormat::Text => as_text(&nodes, count),
-        format => vec![format.document(as_tree(&nodes, count))],
+        PlanFormat::Text => as_text(&nodes),
+        format => vec![format.document(as_tree(&mut &nodes[..]))],
     };
     let mut rows = Vec::new();
     for line in &lines {
@@ -58,15 +67,27 @@ pub fn explain(
     })
 }
 
+/// Prepares a query that [is analyzed](Sql::is_analyzed).
+#[cold]
+pub fn counting<'a>(connection: &'a Connection, sql: &Sql) -> Result<pages::Prepared<'a>> {
+    let text = connection.context().tallies.counting.get(&*sql.text).cloned();
+    connection.prepared(text.as_ref().unwrap_or(&sql.text))
+}
+
 /// A line of the plan, and the same as the members of an object.
+#[derive(Default, PartialEq)]
 struct Node {
     text: String,
     members: Map<String, Json>,
+    /// The alias of the source that it scans.
+    source: Option<String>,
+    tally: Option<usize>,
+    rows: Option<u64>,
 }
 
 impl Node {
     fn new(text: &str, kind: &str) -> Self {
-        Self { text: text.into(), members: Map::new() }.with("Node Type", Some(kind))
+        Self { text: text.into(), ..Self::default() }.with("Node Type", Some(kind))
     }
 
     fn with(mut self, name: &str, value: Option<&str>) -> Self {
@@ -81,27 +102,25 @@ impl From<&str> for Node {
     }
 }
 
-fn as_text(nodes: &[(usize, Node)], count: Option<u64>) -> Vec<String> {
-    let line = |(depth, Node { text, .. }): &(usize, Node)| match (depth, count) {
-        (0, None) => text.clone(),
-        (0, Some(count)) => format!("{text} (actual rows={count})"),
-        _ => format!("{}->  {text}", " ".repeat(6 * depth - 4)),
+fn as_text(nodes: &[(usize, Node)]) -> Vec<String> {
+    let line = |(depth, Node { text, rows, .. }): &(usize, Node)| {
+        let rows = rows.map(|rows| format!(" (actual rows={rows})")).unwrap_or_default();
+        match depth {
+            0 => format!("{text}{rows}"),
+            _ => format!("{}->  {text}{rows}", " ".repeat(6 * depth - 4)),
+        }
     };
     nodes.iter().map(line).collect()
 }
 
-fn as_tree(nodes: &[(usize, Node)], count: Option<u64>) -> Json {
-    /// Takes the first node, and all below it.
-    fn tree(rest: &mut &[(usize, Node)]) -> Json {
-        let Some((depth, node)) = rest.split_off_first() else { return Json::Null };
-        let below = std::iter::from_fn(|| (rest.first()?.0 > *depth).then(|| tree(rest)));
-        let (below, mut members) = (Vec::from_iter(below), node.members.clone());
-        members.extend((!below.is_empty()).then(|| ("Plans".into(), below.into())));
-        members.into()
-    }
-    let mut root = tree(&mut { nodes });
-    count.inspect(|&count| root["Actual Rows"] = count.into());
-    root
+/// Takes the first node, and all below it.
+fn as_tree(rest: &mut &[(usize, Node)]) -> Json {
+    let Some((depth, node)) = rest.split_off_first() else { return Json::Null };
+    let below = std::iter::from_fn(|| (rest.first()?.0 > *depth).then(|| as_tree(rest)));
+    let (below, mut members) = (Vec::from_iter(below), node.members.clone());
+    members.extend(node.rows.map(|rows| ("Actual Rows".into(), rows.into())));
+    members.extend((!below.is_empty()).then(|| ("Plans".into(), below.into())));
+    members.into()
 }
 
 struct Explainer<'a> {
@@ -109,7 +128,11 @@ struct Explainer<'a> {
     catalog: &'a Catalog,
     explained: &'a Explained,
     lines: Vec<(usize, Node)>,
+    tallies: Tallies,
 }
+
+/// The query is planned again for each.
+const MOST_TALLIES: usize = 64;
 
 /// How SQLite's lines begin, other than those about a scan, and what we say instead.
 const WORDS: [(&str, &str); 14] = [
@@ -153,7 +176,58 @@ impl Explainer<'_> {
     }
 
     fn query(&mut self, sql: &Sql, depth: usize) -> Result<()> {
-        let explain = || self.runner.connection.sqlite().prepare(&format!("EXPLAIN QUERY PLAN {}", sql.text));
+        let mut lines = self.lines_of(sql, &sql.text, depth)?;
+        if sql.is_analyzed {
+            self.count_scans(sql, &mut lines, depth)?;
+        }
+        self.lines.append(&mut lines);
+        Ok(())
+    }
+
+    /// Gives a tally to each scan that can have one without a change to the plan.
+    fn count_scans(&mut self, sql: &Sql, lines: &mut [(usize, Node)], depth: usize) -> Result<()> {
+        let (sources, mut wrappings, mut counted) = (tally::sources(&sql.text), Vec::new(), Vec::new());
+        for (at, source) in sources.iter().enumerate().filter(|(_, it)| !it.is_hidden).take(MOST_TALLIES) {
+            // A table and a copy of its rows have one alias. The copy is scanned later, as it ends later.
+            let namesakes =
+                |among: &[tally::Source]| among.iter().filter(|it| it.alias == source.alias).count();
+            let scans = scans_of(source.alias, lines);
+            if scans.len() != namesakes(&sources) {
+                continue;
+            }
+            let (line, number) = (scans[namesakes(&sources[..at])], self.tallies.rows.len() + counted.len());
+            let entry = self.explained.entries.iter().find(|entry| entry.alias == source.alias);
+            let table = entry.and_then(|entry| entry.table).map(|id| self.catalog.table(id));
+            let index = lines[line].1.members.get("Index Name");
+            let is_by_key = table
+                .and_then(layout::clustering_key)
+                .is_some_and(|key| index.is_some_and(|it| *it == *key.name));
+            for wrapping in source.wrappings(table, is_by_key, number) {
+                wrappings.push(wrapping);
+                if self
+                    .lines_of(sql, &tally::wrapped(&sql.text, &wrappings), depth)
+                    .is_ok_and(|it| it == lines)
+                {
+                    counted.push((line, number));
+                    break;
+                }
+                wrappings.pop();
+                // SQLite may have failed for our sake, and not for this wrapping's.
+                account::spend(sql.text.len())?;
+                self.runner.connection.stop_if_doomed()?;
+            }
+        }
+        for (line, number) in counted {
+            lines[line].1.tally = Some(number);
+            self.tallies.rows.push(0);
+        }
+        let counting = pages::Text::new(&tally::wrapped(&sql.text, &wrappings));
+        self.tallies.counting.insert((*sql.text).into(), counting);
+        Ok(())
+    }
+
+    fn lines_of(&self, sql: &Sql, text: &str, depth: usize) -> Result<Vec<(usize, Node)>> {
+        let explain = || self.runner.connection.sqlite().prepare(&format!("EXPLAIN QUERY PLAN {text}"));
         let mut statement = pages::heap::may_refuse(true, explain).map_err(failure)?;
         for (at, &slot) in sql.slots.iter().enumerate() {
             statement
@@ -161,17 +235,18 @@ impl Explainer<'_> {
                 .map_err(failure)?;
         }
         let (mut rows, mut ancestors) = (statement.raw_query(), Vec::<i64>::new());
+        let mut lines = Vec::new();
         while let Some(row) = rows.next().map_err(failure)? {
             let (id, parent, detail): (i64, i64, String) =
                 (row.get_unwrap(0), row.get_unwrap(1), row.get_unwrap(3));
             account::spend(100 + self.explained.entries.len())?;
             ancestors.truncate(ancestors.iter().position(|own| *own == parent).map_or(0, |at| at + 1));
             if let Some(node) = self.translate(&detail) {
-                self.lines.push((depth + ancestors.len(), node));
+                lines.push((depth + ancestors.len(), node));
                 ancestors.push(id);
             }
         }
-        Ok(())
+        Ok(lines)
     }
 
     fn translate(&self, detail: &str) -> Option<Node> {
@@ -231,8 +306,24 @@ impl Explainer<'_> {
         let joined = if how.ends_with("LEFT-JOIN") { ", left joined" } else { "" };
         let text = format!("{kind}{using} on {label}{}{joined}", keys.as_deref().unwrap_or_default());
         let node = Node::new(&text, kind).with("Relation Name", table.map(|table| &*table.name));
+        let node = Node { source: Some(entry.map_or(alias, |entry| &entry.alias).into()), ..node };
         Some(node.with("Index Name", index).with("Index Cond", keys.as_deref().map(str::trim_start)))
     }
+}
+
+/// The lines that scan the sources with this alias. One that is looked up by several indexes is counted above those.
+fn scans_of(alias: &str, lines: &[(usize, Node)]) -> Vec<usize> {
+    let parent = |at: usize| lines[..at].iter().rposition(|(depth, _)| *depth < lines[at].0);
+    let scans = (0..lines.len()).filter(|&at| lines[at].1.source.as_deref() == Some(alias));
+    let whole = |at| {
+        parent(at)
+            .and_then(parent)
+            .filter(|&it| lines[it].1.text == "BitmapOr" && lines[at - 1].1.text == "Subquery")
+            .unwrap_or(at)
+    };
+    let mut scans = Vec::from_iter(scans.map(whole));
+    scans.dedup();
+    scans
 }
 
 /// SQLite writes `rowid=? AND "Name 2">?`, without the quotes.

@@ -15,6 +15,7 @@ mod member;
 mod policies;
 mod route;
 mod table;
+mod tally;
 mod transition;
 mod trigger;
 mod waiting;
@@ -32,6 +33,7 @@ pub use explain::explain;
 pub use foreign::{check_deferred, forget_unvalidated, has_pending_checks, note_unvalidated, orphan};
 pub use load::may_build_indexes_last;
 pub use member::MemberRows;
+pub use tally::Tallies;
 pub use trigger::fire_truncation;
 
 use self::table::Changer;
@@ -99,7 +101,10 @@ impl<'a> Runner<'a> {
         if sql.draws {
             Counters::load(self.connection, None)?;
         }
-        let mut statement = self.connection.prepared(&sql.text)?;
+        let mut statement = match sql.is_analyzed {
+            true => explain::counting(self.connection, sql)?,
+            false => self.connection.prepared(&sql.text)?,
+        };
         for (at, &slot) in sql.slots.iter().enumerate() {
             may_refuse(true, || statement.raw_bind_parameter(at + 1, self.slot(slot, inputs)))
                 .map_err(failure)?;

@@ -82,6 +82,8 @@ pub mod names {
     pub const SPARE_PAGES: &str = "pg_spare_pages";
     /// A hash of its arguments. With none, it says whether locked rows are to be named by their contents.
     pub const CONTENTS: &str = "pg_contents";
+    /// `(tally, anything...)` counts a row for EXPLAIN ANALYZE, and is true.
+    pub const TALLY: &str = "pg_tally";
 }
 
 /// Few, because a single one can be a comparison of megabytes.
@@ -228,6 +230,10 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
         0 => i64::from(context.locks.locking.listing == Listing::Contents),
         _ => locks::hash(0, cells(call, 0)?.into_iter()) as i64,
     }));
+    scalar!(names::TALLY, volatile, |call, context| {
+        context.tallies.rows[call.get_raw(0).as_i64().unwrap_or_default() as usize] += 1;
+        Ok(true)
+    });
     scalar!(names::SPARE_PAGES, volatile, |_call, context| Ok(context.spare_pages));
     scalar!(names::SKIPS, volatile, |call, context| {
         Ok(row_lock(call, &context.locks)?.is_some_and(|wanted| {

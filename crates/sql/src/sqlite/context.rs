@@ -55,6 +55,7 @@ pub struct Context {
     pub owed: crate::Owed,
     pub stop: Option<Stop>,
     pub shelf: Shelf,
+    pub tallies: crate::run::Tallies,
     /// Set while a statement runs that could call stored code.
     pub running: Option<Box<Running>>,
     /// Set while a builtin works for a default, a view or other text that the catalog keeps.

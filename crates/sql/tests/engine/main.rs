@@ -4,6 +4,7 @@ mod bulk;
 mod caches;
 mod cliffs;
 mod crashes;
+mod explain;
 mod heaps;
 mod in_place;
 mod indexes;
