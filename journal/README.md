@@ -30,6 +30,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A batch reserves its sequence values at once, and each statement has its own timeout](batches-and-timeouts.md) | current |
 | committing | [A position carries the batches that are still in flight](carrying-batches.md) | current |
 | committing | [A transaction across databases that was refused for 60 s](cold-parts.md) | current |
+| committing | [A read is confirmed by finding no fence](confirming-reads-by-get.md) | current |
 | committing | [Releasing a lock at the prepare, not at the verdict](early-release.md) | current |
 | committing | [Payments wait longer while machines stall, and a new term ends a wave of aborts](holding-on-starved-machines.md) | current |
 | committing | [Leased reads, and a takeover that waits only for those who used them](leased-reads.md) | current |
@@ -41,6 +42,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A prepare leaves a thin log early, and a log spaces out behind a slow PUT](sending-prepares-early.md) | current |
 | committing | [A joint snapshot asks the sequencer, and takes no lock](snapshots-without-locks.md) | current |
 | committing | [Splitting the node into parts](splitting-the-node.md) | current |
+| committing | [An interactive payment keeps its four waits](three-waits-for-a-payment.md) | current |
 | committing | [An answer waits for two things, and shards keep no lists of waiters](tickets.md) | current |
 | committing | [A lock that outlives its version runs again](waves-of-aborts.md) | current |
 | committing | [What a replay lets SKIP LOCKED skip](what-a-replay-may-skip.md) | current |
@@ -102,6 +104,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [The change feed is read from history](the-change-feed.md) | current |
 | sql | [A concurrent index catches up though it has left the caches](an-index-beyond-the-caches.md) | current |
 | sql | [Clauses that were ignored, and checks that PostgreSQL makes](checks-that-postgres-makes.md) | current |
+| sql | [EXPLAIN ANALYZE counts each scan's rows with a function](counting-each-scans-rows.md) | current |
 | sql | [Definitions, catalogs and names, held to PostgreSQL's](definitions-and-names.md) | current |
 | sql | [Which refusals to remove first](fewer-refusals.md) | current |
 | sql | [Functions that nobody marked, in reports](functions-that-nobody-marked.md) | current |

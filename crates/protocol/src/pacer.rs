@@ -52,6 +52,8 @@ pub(crate) struct Pacer {
     prepared_at: Option<Instant>,
     /// How early the last batch left for a prepare's sake.
     borrowed: Duration,
+    /// How many reads have been confirmed without a batch since the last.
+    checked_reads: usize,
     /// A moving average of the items that arrive per window.
     load: f64,
     /// A moving average of the time that a PUT takes, as a share of [`ORDINARY_PUT`] and at most 1.
@@ -112,6 +114,11 @@ impl Pacer {
         !std::mem::replace(&mut self.is_hurried, true)
     }
 
+    /// They count as load, or writes would wait longer for their batches because reads have ceased to.
+    pub fn note_checked(&mut self, reads: usize) {
+        self.checked_reads += reads;
+    }
+
     pub fn stored(&mut self, after: Duration) {
         self.is_lone = self.last_items == 1;
         self.scale += (after.div_duration_f64(ORDINARY_PUT).min(1.0) - self.scale) / 8.0;
@@ -124,6 +131,7 @@ impl Pacer {
             .map(|last| last + self.usual_wait());
         (self.borrowed, self.prepared_at) = (due.map_or(Duration::ZERO, |due| due - now), None);
         (self.last_items, self.is_lone, self.is_hurried) = (items, false, false);
+        let items = items + std::mem::take(&mut self.checked_reads);
         if let Some(last) = self.last.replace(now) {
             let windows = (now - last).as_secs_f64() / self.window.as_secs_f64().max(1e-6);
             self.load += (items as f64 / windows.max(self.pace.narrowest) - self.load) / 8.0;

@@ -109,6 +109,8 @@ async fn claim_past_a_damaged_log(cluster: &Cluster) -> [Trap; 2] {
     assert!(cluster.until(600 * SECOND, async || !cluster.bucket.keys(&points).is_empty()).await);
     cluster.sleep(10 * SECOND).await;
     cluster.bucket.keys(&points).iter().for_each(|key| cluster.bucket.plant(key));
+    assert_eq!(ask(cluster, BALANCE).await, "100");
+    cluster.sleep(SECOND).await;
     let ignorance = depose(cluster).await;
     let group = |name: &str| ShardId(name.into()).group();
     let neighbour =
@@ -133,5 +135,6 @@ fn a_database_whose_log_cannot_be_read_is_dropped_only_after_its_fence() {
         cluster.bucket.keys("/fence/").iter().for_each(|key| _ = cluster.bucket.lose(key));
         commit_elsewhere(cluster, "DROP DATABASE shop").await;
         expect_no_old_balance(cluster).await;
+        assert_eq!(cluster.bucket.keys("/fence/").len(), 3);
     });
 }

@@ -606,8 +606,9 @@ impl Log {
     fn check_fence(self: &Arc<Self>, now: Instant) {
         let mut state = self.state.lock();
         let (number, reads) = (state.checks.send(now), mem::take(&mut state.open.unchecked_reads));
-        if !state.checks.will_do(&self.bucket) {
-            state.open.demand += reads;
+        match state.checks.will_do(&self.bucket) {
+            true => state.pacer.note_checked(reads),
+            false => state.open.demand += reads,
         }
         drop(state);
 

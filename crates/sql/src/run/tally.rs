@@ -86,7 +86,7 @@ impl Source<'_> {
         };
         let wrap = |columns: &Vec<String>, before| {
             let arguments =
-                String::from_iter(columns.iter().map(|column| format!(", {alias}.{column} IS NULL")));
+                String::from_iter(columns.iter().map(|column| format!(", typeof({alias}.{column})")));
             let after = format!(" WHERE likelihood({}({tally}{arguments}), 1.0)) {alias}", names::TALLY);
             Wrapping { place: self.place.clone(), before, after }
         };

@@ -34,10 +34,13 @@ const CASES: &[(&str, &[u64])] = &[
     ("SELECT * FROM (SELECT country, count(*) n FROM customers GROUP BY 1) s ORDER BY n, 1", &[4, 100, 4]),
     ("SELECT n FROM generate_series(1, 9) n WHERE n % 3 = 0", &[3, 9]),
     ("SELECT id FROM customers WHERE id < 3 UNION ALL SELECT kind FROM events", &[72, 2, 70]),
-    ("SELECT * FROM customers WHERE id < 3 FOR UPDATE", &[2, 2]),
+    ("SELECT * FROM customers WHERE id < 3 FOR UPDATE", &[2, 2, 2]),
     ("SELECT * FROM small", &[5]),
     ("UPDATE invoices SET cents = 0 WHERE cents = 500", &[1, 1000]),
-    ("WITH gone AS (DELETE FROM events WHERE kind = 0 RETURNING 1) SELECT count(*) FROM gone", &[1, 10, 70]),
+    (
+        "WITH gone AS (DELETE FROM events WHERE kind = 0 RETURNING 1) SELECT count(*) FROM gone",
+        &[1, 10, 10, 70],
+    ),
     ("DELETE FROM events WHERE kind = 1", &[10, 60]),
 ];
 
