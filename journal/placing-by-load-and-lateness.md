@@ -28,7 +28,8 @@ Deadlock needs no new argument. A waiter compares its locks with the rank that t
 - The first measure was the longest stall in each second, with a limit of 40 ms. A probe of twelve virtual machines then showed that hosts withhold one processor at a time, for 4 to 20 ms. The worst machine had one stall over 40 ms in 90 s, and 3,891 over 4 ms.
   The time lost in each second told them apart by a hundred times, and steadily: 0.1 ms on the best four, 1 to 10 on most, and 15 to 50 on the worst.
 - Three nodes on one overloaded machine struck off the busiest, in `a_new_node_takes_its_share_unasked`. The kernel keeps a thread that has run much waiting longer, so the new, idle node looked three times as steady.
-  Neighbours are now compared by the lookout thread alone, which does as little in one process as in another.
+  We then compared neighbours by the lookout thread alone, which does as little in one process as in another. With 90 runnable threads on 32 cores, that still struck off four of eight: a sleeper stays on its processor, and some processors are far more crowded.
+  No such wait in a probe was over 20 ms, so among neighbours only stops of 100 ms count now.
 
 ## What it meets
 

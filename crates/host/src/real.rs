@@ -120,8 +120,8 @@ impl Machine for RealMachine {
 
     fn stalled_time(&self) -> Stalled {
         SCHEDULER.get().map_or(Stalled::default(), |scheduler| Stalled {
-            serving: scheduler.stalls.total(),
-            idle: scheduler.stops.total(),
+            threads: scheduler.stalls.total(),
+            process: scheduler.stops.total(),
         })
     }
 }

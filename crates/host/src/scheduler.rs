@@ -31,7 +31,7 @@ use tokio::{runtime::Runtime, task::coop::has_budget_remaining};
 
 use crate::{
     STACK_BYTES, Work,
-    stalls::{Stalls, Stopwatch},
+    stalls::{SHORTEST_STOP, Stalls, Stopwatch},
 };
 
 /// A thread then looks at the sockets. Its tasks share tokio's budget of 128 operations, and use two or three each.
@@ -70,7 +70,7 @@ thread_local! {
 pub struct Scheduler {
     runtime: Runtime,
     pub threads: usize,
-    /// Of the serving threads, and of the lookout.
+    /// Of its threads, and of the whole process.
     pub stalls: Stalls,
     pub stops: Stalls,
     state: Mutex<State>,
@@ -358,7 +358,11 @@ impl Scheduler {
             let due = Instant::now() + LOOK_OUT_EVERY;
             thread::sleep(LOOK_OUT_EVERY);
             let (now, mut state) = (Instant::now(), self.state.lock());
-            self.stops.note(now - due);
+            // A node whose threads are all at rest would otherwise seem steady on any machine.
+            self.stalls.note(now - due);
+            if now - due >= SHORTEST_STOP {
+                self.stops.note(now - due);
+            }
             if state.running > 0 && now - state.served_at > LATE {
                 state.needed = state.needed.max(state.running + 1);
                 wake_thread(state, now);

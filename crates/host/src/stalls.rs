@@ -13,6 +13,9 @@ use std::{
 const PRECISION: Duration = Duration::from_millis(2);
 /// Even a machine with processors to spare keeps a thread waiting for less now and then.
 const SHORTEST: Duration = Duration::from_millis(4);
+/// On a crowded machine threads wait for tens of milliseconds, and far more often in one process than in the next. So only a
+/// thread that has slept and then waited this long shows that its process was stopped.
+pub const SHORTEST_STOP: Duration = Duration::from_millis(100);
 
 pub fn thread_time() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
@@ -21,11 +24,10 @@ pub fn thread_time() -> Duration {
 /// For how long threads have been kept from running, since the start.
 #[derive(Clone, Copy, Default)]
 pub struct Stalled {
-    /// All those that serve together, while they had work.
-    pub serving: Duration,
-    /// One that does next to nothing. It shows a bad machine under a node that has no work, and on a crowded machine it
-    /// fares alike in every process that is not stopped whole.
-    pub idle: Duration,
+    /// Those that serve, while they had work, and one more that always looks out.
+    pub threads: Duration,
+    /// The process as a whole, for long at a time.
+    pub process: Duration,
 }
 
 #[derive(Default)]

@@ -445,8 +445,8 @@ impl Machine for Process {
     }
 
     fn stalled_time(&self) -> host::Stalled {
-        let idle = self.executor.with(self.id, |tenant, _| tenant.stalled).unwrap_or_default();
-        host::Stalled { idle, ..Default::default() }
+        let paused = self.executor.with(self.id, |tenant, _| tenant.stalled).unwrap_or_default();
+        host::Stalled { threads: paused, process: paused }
     }
 
     fn random(&self) -> u64 {

@@ -54,6 +54,8 @@ enum Harm {
     Strand(Duration),
     /// It runs for a tenth of the time.
     Limp(Duration),
+    /// It stops for 200 ms in every second.
+    Stall(Duration),
     Restart,
 }
 
@@ -70,9 +72,10 @@ impl FromStr for Fault {
             ("cut", Some((at, length))) => (Harm::Cut(duration(length)?), at),
             ("bucket-cut", Some((at, length))) => (Harm::Strand(duration(length)?), at),
             ("limp", Some((at, length))) => (Harm::Limp(duration(length)?), at),
+            ("stall", Some((at, length))) => (Harm::Stall(duration(length)?), at),
             _ => {
                 return Err(
-                    "expected kill@20s or restart@20s, or pause, cut, bucket-cut or limp with @20s+25s"
+                    "expected kill@20s or restart@20s, or pause, cut, bucket-cut, limp or stall with @20s+25s"
                         .into(),
                 );
             }
@@ -152,6 +155,7 @@ pub async fn inject(bench: &Bench, stage: &Stage) -> Result<()> {
                     sleep(Duration::from_millis(20)).await;
                 }
             }
+            Harm::Stall(length) => node.stall(length).await,
             Harm::Restart => {
                 node.terminate(Duration::from_secs(60)).await;
                 node.restart(Cache::Kept).await?;
@@ -198,14 +202,16 @@ impl Outages {
     }
 
     /// A client that talks to the victim itself waits for its own timeout, which says nothing about
-    /// the database that it asked for.
+    /// the database that it asked for. A node that only stalls has no outage, so its databases count with the others.
     pub fn note(&self, job: &Job, life: Range<Instant>, through_victim: bool) {
         let watches = self.0.read();
         let Some(watch) = watches.last() else { return };
         let waited = (life.end - life.start.max(watch.since)).as_micros() as u64;
         if through_victim && !matches!(watch.harm, Harm::Kill | Harm::Restart) {
             watch.client_micros.fetch_max(waited, Relaxed);
-        } else if job.merchants().any(|merchant| watch.owned[merchant]) {
+        } else if job.merchants().any(|merchant| watch.owned[merchant])
+            && !matches!(watch.harm, Harm::Stall(_))
+        {
             watch.outage_micros.fetch_max(waited, Relaxed);
         } else if !through_victim {
             watch.stall_micros.fetch_max(waited, Relaxed);
@@ -232,6 +238,7 @@ impl Outages {
                 Harm::Cut(length) => ("cut", length),
                 Harm::Strand(length) => ("bucket-cut", length),
                 Harm::Limp(length) => ("limp", length),
+                Harm::Stall(length) => ("stall", length),
                 Harm::Restart => ("restart", Duration::ZERO),
             };
             FaultReport {

@@ -124,7 +124,8 @@ impl Fault {
         let (short, long) = (seconds(random, 6.0, 9.0), seconds(random, 22.0, 30.0));
         let outage =
             Faults { outage: [Outage::Silent, Outage::Reset].choose(random).copied(), ..Faults::default() };
-        let cache_dir = &rig.cluster.node(victim).cache_dir;
+        let node = rig.cluster.node(victim);
+        let cache_dir = &node.cache_dir;
         let healthy = Faults::default();
 
         match self {
@@ -200,10 +201,10 @@ impl Fault {
             Self::LateWrites => afflict(rig, None, Faults { late_write: 0.1, ..healthy }, 2 * short).await,
             Self::BucketSqueeze => squeeze(rig, random, [long, short, short]).await,
             Self::Stall => {
-                stall(rig, victim, 2 * short).await;
+                node.stall(2 * short).await;
                 Ok(())
             }
-            Self::LostMap => tokio::join!(spoil_maps(rig, short), stall(rig, victim, 2 * short)).0,
+            Self::LostMap => tokio::join!(spoil_maps(rig, short), node.stall(2 * short)).0,
             Self::BucketOutage => {
                 // Node by node, so that the end of a fault that all suffer does not end this one.
                 let from = rig.workload.now();
@@ -213,15 +214,6 @@ impl Fault {
                 Ok(())
             }
         }
-    }
-}
-
-async fn stall(rig: &Rig, victim: usize, length: Duration) {
-    for _ in 0..length.as_secs() {
-        rig.cluster.node(victim).pause().await;
-        sleep(Duration::from_millis(200)).await;
-        rig.cluster.node(victim).resume();
-        sleep(Duration::from_millis(800)).await;
     }
 }
 

@@ -152,6 +152,16 @@ impl Process {
         }
     }
 
+    /// Stops it for 200 ms in every second.
+    pub async fn stall(&self, length: Duration) {
+        for _ in 0..length.as_secs() {
+            self.pause().await;
+            sleep(Duration::from_millis(200)).await;
+            self.resume();
+            sleep(Duration::from_millis(800)).await;
+        }
+    }
+
     /// How often a node has lost its lease. Its log says so, and outlasts its lives.
     pub fn fences(&self) -> anyhow::Result<usize> {
         Ok(String::from_utf8_lossy(&std::fs::read(&self.launch.log)?).matches("fenced; starting").count())

@@ -32,7 +32,7 @@ pub struct Workload {
     /// How many groups it holds, and how many of those are in use and have another home.
     pub groups: u16,
     pub leaving: u16,
-    /// Of all its threads, and of an [idle](host::Stalled::idle) one.
+    /// Of its threads, and of its whole process.
     pub lateness: Lateness,
     pub stops: Lateness,
     /// Whether its open databases need its disk, so that another node would take long to warm up for them.

@@ -93,10 +93,9 @@ impl Meter {
         let (now, roster) = (self.host.now(), self.members.roster());
         let (elapsed, busy) = ((now - began).max(TICK), self.host.busy_time() - busy_before);
         let stalled = self.host.stalled_time();
-        let (serving, idle) = (stalled.serving - stalled_before.serving, stalled.idle - stalled_before.idle);
         let Workload { mut lateness, mut stops, .. } = self.last.lock().0;
-        lateness.note(serving + idle, busy * self.host.threads() as u32 + elapsed);
-        stops.note(idle, elapsed);
+        lateness.note(stalled.threads - stalled_before.threads, busy * self.host.threads() as u32 + elapsed);
+        stops.note(stalled.process - stalled_before.process, elapsed);
         let busy = 100.0 * busy.div_duration_f32(elapsed);
         let (active, open_pages) = self.active_groups(now);
         let rate: f32 = active.iter().map(|it| it.rate).sum();

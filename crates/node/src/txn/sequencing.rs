@@ -211,7 +211,7 @@ impl Sequencing {
             && self.is_usable(term)
             && let Some(Reply::Term(next)) = self.peers.ask_promptly(term.sequencer, request).await
         {
-            tracing::info!(?next, "aborts are causing each other, so we use a new term");
+            tracing::debug!(?next, "aborts are causing each other, so we use a new term");
             self.hear_of(next, self.host.now());
         }
     }
@@ -248,7 +248,17 @@ impl Sequencing {
         } else if let Some(term) = self.sequencer.sealed_term().filter(|term| term.number >= least) {
             return Ok(Reply::Sealed(term));
         }
+        let last = self.sequencer.newest_term();
         let term = self.sequencer.open_term(least).ok_or(Cause::BucketSlow)?;
+        if last != Some(term) {
+            let cause = match last.filter(|&last| self.term() <= Some(last)) {
+                None => "we have become the sequencer",
+                Some(last) if self.is_sealed(last) => "the last was sealed",
+                Some(last) if least > last.number => "aborts are causing each other",
+                Some(_) => "the last has no room",
+            };
+            tracing::info!(term = term.number, cause, "began a new term");
+        }
         let succeeds_another = self.term().is_some_and(|last| last.sequencer != self.me);
         if succeeds_another && self.announced.lock().replace(term) != Some(term) {
             self.peers.tell_all(&Notice::Opened(term));

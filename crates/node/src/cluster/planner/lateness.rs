@@ -17,8 +17,8 @@ use crate::rpc::workload::{Lateness, Workload};
 /// lost 0.1 ms a second, most lost 1 to 10, and the worst lost 15 to 50.
 const LATE_MILLIS: f32 = 40.0;
 const LATE_ON_AVERAGE: f32 = 12.0;
-/// Only so much counts if the node's data would be cold elsewhere. Likewise among nodes that share a machine, where the
-/// busier wait longer for its processors, and so only what stops a node whole can tell them apart.
+/// Only so much counts if the node's data would be cold elsewhere. Likewise among nodes that share a machine. They
+/// take turns at waiting for its processors, so only what stops a node whole can tell them apart.
 const VERY_LATE_MILLIS: f32 = 100.0;
 /// Below this mean, a node is steady enough even for what all payments wait for.
 const STEADY_MILLIS: f32 = 3.0;
