@@ -78,6 +78,9 @@ pub struct Args {
     /// How long a changed database waits for its snapshot, to shorten benchmarks
     #[arg(long, hide = true, env = "BUCKETBOUND_SNAPSHOT_AFTER", value_parser = units::duration)]
     snapshot_after: Option<Duration>,
+    /// How many nodes own in a new cluster, for measuring how more are added
+    #[arg(long, hide = true, env = "BUCKETBOUND_FIRST_OWNERS")]
+    first_owners: Option<usize>,
     /// Let this file make the clock jump, drift or stand still, as `chaos` does
     #[cfg(feature = "lab")]
     #[arg(long, hide = true, env = "BUCKETBOUND_CLOCK_FILE")]
@@ -233,6 +236,7 @@ impl Args {
         let mut tuning = if self.collect_eagerly { Tuning::eager() } else { Tuning::default() };
         tuning.protocol.batch_window = self.batch_window;
         tuning.snapshot_after = self.snapshot_after.unwrap_or(tuning.snapshot_after);
+        tuning.first_owners = self.first_owners.unwrap_or(tuning.first_owners);
         tuning
     }
 }

@@ -64,11 +64,6 @@ impl Heat {
     /// Locks per second at which a shard stops being cold.
     const WARM: f32 = 16.0;
 
-    /// In the middle of its range.
-    pub fn lock_rate(self) -> f32 {
-        Self::WARM * (f32::from(self.0) - 0.5).exp2()
-    }
-
     /// The heat of a lock that is taken so often each second, before it is rounded.
     pub fn level(lock_rate: f32) -> f32 {
         ((lock_rate / Self::WARM).max(0.01).log2() + 1.0).max(0.0)

@@ -379,7 +379,6 @@ impl Shards {
         let closed = group.state.lock().closed.get(id).copied();
         closed.inspect(|&closed| shard.resume(closed));
         let state = shard.state.get_mut();
-        state.traffic.resume_at(self.router.heat(id));
         (state.covered, state.dropped_by) = (covered, has_dropped.then_some(version));
         if let Some(chores) = record.chores.filter(|_| logs == 0) {
             state.expires = Expires::from_chores(chores, (now, self.shared.clock.bucket_time()));

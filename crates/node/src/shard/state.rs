@@ -404,14 +404,6 @@ impl Traffic {
         }
     }
 
-    /// Goes on from the heat that the shard had at its last owner. If the busiest shard began cold, it would be locked
-    /// first for a second or two, just as its backlog arrives.
-    pub fn resume_at(&mut self, heat: Heat) {
-        if heat > self.heat {
-            (self.heat, self.lock_rate) = (heat, heat.lock_rate());
-        }
-    }
-
     /// Transactions per second.
     pub fn rate(&self, now: Instant) -> f32 {
         match now - self.since {

@@ -175,8 +175,8 @@ fn a_tenfold_load_has_its_owners_within_seconds_and_a_brief_one_none() {
     fleet.load = 400;
     assert_eq!(fleet.run(2), 16);
     fleet.load = 4000;
-    assert_eq!([3, 3].map(|seconds| fleet.run(seconds)), [40, 100]);
-    assert_eq!(fleet.maps[1..], [Reason::Busy(100), Reason::Busy(100)]);
+    assert_eq!([3, 3].map(|seconds| fleet.run(seconds)), [80, 80]);
+    assert_eq!(fleet.maps[1..], [Reason::Busy(100)]);
 }
 
 #[test]

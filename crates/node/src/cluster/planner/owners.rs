@@ -14,6 +14,9 @@ use crate::rpc::workload::Workload;
 /// When owners are added, they are as many as bring their mean load and fullness to these percentages.
 const LOAD_AIM: usize = 40;
 const FULLNESS_AIM: usize = 60;
+/// Above this mean load they show only what they can do, and not what is asked of them. That is then taken to be twice as much,
+/// since each further step would wait for the moves of the last, and move many of the same groups again.
+const OVERRUN: usize = 90;
 /// Owners that are less busy than this are quiet. One of two can then go, and the other is not busy.
 const QUIET: usize = 25;
 
@@ -48,7 +51,8 @@ pub fn pressure(totals: Totals) -> Option<Reason> {
 }
 
 pub fn needed(totals: Totals) -> usize {
-    totals.load.div_ceil(LOAD_AIM).max(totals.fullness.div_ceil(FULLNESS_AIM)).max(1)
+    let load = if totals.load > OVERRUN * totals.owners { 2 * totals.load } else { totals.load };
+    load.div_ceil(LOAD_AIM).max(totals.fullness.div_ceil(FULLNESS_AIM)).max(1)
 }
 
 pub fn is_quiet(totals: Totals) -> bool {
