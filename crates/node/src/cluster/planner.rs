@@ -23,10 +23,14 @@ pub use self::{
 use crate::times::LONGEST_OUTAGE;
 
 /// An owner is busy above this percentage of load, and full above that of its cache.
-pub const BUSY: usize = 60;
+const BUSY: usize = 60;
 const FULL: usize = 80;
 /// A late owner, or a cold one, does less harm than a load above this.
 const SATURATED: usize = 75;
+/// What gains only a little is done one step at a time: if it leaves the owners under this load, and so many seconds after
+/// the last moves have ended.
+const AT_EASE: usize = 40;
+const RESTS: u32 = 10;
 /// A cause must have lasted for so many seconds.
 const LASTS: u32 = 3;
 /// An owner that is back within so many seconds finds its place kept, and its caches of use.
@@ -128,7 +132,7 @@ impl Trend {
 /// The next map, if there should be one.
 pub fn plan(survey: Survey, trend: &Trend, rules: Rules) -> Option<Plan> {
     let totals = Totals::of(survey)?;
-    let mut plan = lateness::strike_off(survey, totals)
+    let mut plan = lateness::strike_off(survey, totals, trend)
         .or_else(|| owners::resize(survey, totals, trend, rules))
         .or_else(|| lateness::take_back(survey, totals, trend, rules))
         .or_else(|| groups::even_out(survey, trend, rules))

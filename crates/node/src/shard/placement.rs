@@ -23,7 +23,7 @@ use super::{
     snapshots::seen_through,
 };
 use crate::{
-    cluster::{court::Court, planner},
+    cluster::court::Court,
     health::Health,
     rpc::{
         message::{Reply, Request},
@@ -37,7 +37,14 @@ use crate::{
 
 /// So many shards go home each second, unless there is a hurry. Each move pauses a group for a quarter of a second.
 const MOVES_PER_ROUND: usize = 32;
-/// How many shards are on their way at once from a node that is late or too busy. It begins with the fewest, and makes more
+/// A round for a map also ends once its groups have this share of our transactions, and so many a second. Too few then meet a
+/// pause to show in the p99.
+const ROUND_SHARE: f32 = 0.03;
+const ROUND_RATE: f32 = 100.0;
+/// Staying does more harm than many pauses at once from so many milliseconds of lateness, or this percentage of load.
+const HURRY_MILLIS: f32 = 120.0;
+const HURRY_LOAD: u16 = 85;
+/// How many shards are on their way at once in such a hurry. It begins with the fewest, and makes more
 /// while they are prompt.
 const AT_ONCE_IN_A_HURRY: RangeInclusive<usize> = 128..=512;
 /// A node that is leaving begins no handover after this. The quietest shards are left to be claimed.
@@ -123,7 +130,8 @@ impl Placement {
         });
         groups.retain(|it| home(&it.group).is_some());
         let is_in_a_hurry = || {
-            let is_pressed = roster.is_late(self.me) || usize::from(self.meter.strain()) > planner::BUSY;
+            let is_pressed = roster.is_late(self.me) && self.meter.lateness() >= HURRY_MILLIS
+                || self.meter.strain() > HURRY_LOAD;
             is_pressed
                 && roster.map.is_some()
                 && self.members.roster().homes_changed_at == roster.homes_changed_at
@@ -134,10 +142,16 @@ impl Placement {
                 .move_all(groups.into_iter().take_while(|_| is_in_a_hurry()), AT_ONCE_IN_A_HURRY, send)
                 .await;
         }
-        let mut shards = 0;
+        let most = if roster.map.is_some() {
+            ROUND_RATE.max(ROUND_SHARE * self.meter.rate() as f32)
+        } else {
+            f32::MAX
+        };
+        let (mut shards, mut rate) = (0, 0.0);
         let fits = |it: &Active| {
-            shards += it.shards;
-            shards - it.shards < MOVES_PER_ROUND
+            let fits = shards < MOVES_PER_ROUND && rate < most;
+            (shards, rate) = (shards + it.shards, rate + it.rate);
+            fits
         };
         join_all(groups.into_iter().take_while(fits).map(|it| send(it.group))).await;
     }

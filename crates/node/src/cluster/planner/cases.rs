@@ -368,7 +368,7 @@ fn the_busiest_groups_and_the_sequencer_go_to_the_steadiest() {
     let mut fleet = Fleet::at_month_end(8, 8.0 * 30.0);
     let home = fleet.homes()[0];
     let steadiest = [(home + 1) % 8, (home + 2) % 8];
-    fleet.stalls = (0..8).map(|node| (node, if steadiest.contains(&node) { 0 } else { 8 })).collect();
+    fleet.stalls = (0..8).map(|node| (node, if steadiest.contains(&node) { 0 } else { 25 })).collect();
     fleet.sequencer = home;
     assert_eq!(fleet.run(1300), 8);
     assert!(steadiest.contains(&fleet.homes()[0]) && steadiest.contains(&fleet.sequencer));
@@ -380,13 +380,13 @@ fn the_busiest_groups_and_the_sequencer_go_to_the_steadiest() {
 fn many_short_stalls_count_as_much_as_one_long_one() {
     let stalls = (0..).zip([0, 0, 39, 0, 2, 1, 2, 0, 5, 7, 1, 4]).collect();
     let mut fleet = Fleet { stalls, ..Fleet::at_month_end(12, 12.0 * 35.0) };
-    assert_eq!((fleet.run(10), fleet.late()), (11, vec![2]));
+    assert_eq!((fleet.run(30), fleet.late()), (11, vec![2]));
     assert_eq!(fleet.run(1200), 11);
 }
 
 #[test]
 fn nodes_on_one_machine_must_differ_by_far_more() {
-    let mut fleet = Fleet { load: 8 * 30, stalls: [(0, 80), (1, 200)].into(), ..Fleet::on_machines(8, 8) };
+    let mut fleet = Fleet { load: 8 * 30, stalls: [(0, 60), (1, 200)].into(), ..Fleet::on_machines(8, 8) };
     fleet.is_crowded = true;
     assert_eq!(fleet.run(100), 8);
     fleet.is_crowded = false;
@@ -401,4 +401,14 @@ fn data_beyond_memory_leaves_its_warm_disk_only_for_a_great_gain() {
     assert_eq!((fleet.run(100), fleet.moves), (8, 0));
     fleet.stalls.insert(home, 200);
     assert_eq!(fleet.run(3), 7);
+}
+
+#[test]
+fn owners_that_are_only_somewhat_late_go_one_at_a_time_if_the_rest_are_at_ease() {
+    let stalls = (0..6).map(|node| (node, 40 + node as u16)).collect();
+    let mut fleet = Fleet { load: 16 * 45, stalls, ..Fleet::of(16) };
+    assert_eq!(fleet.run(300), 16);
+    fleet.load = 16 * 30;
+    assert_eq!([1, 9, 300].map(|seconds| fleet.run(seconds)), [15, 15, 14]);
+    assert_eq!(fleet.late(), [4, 5]);
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use protocol::{GroupId, NodeId};
 
 use super::{
-    BUSY, Candidate, LASTS, Plan, Reason, Rules, SATURATED, Survey, Trend,
+    AT_EASE, BUSY, Candidate, LASTS, Plan, RESTS, Reason, Rules, SATURATED, Survey, Trend,
     lateness::{LEAST_RATE, is_much_steadier},
 };
 use crate::rpc::{
@@ -129,20 +129,21 @@ pub fn steady_the_busiest(survey: Survey, trend: &Trend, rules: Rules) -> Option
         .filter(|(_, it)| !it.workload.outgrows_memory)
         .flat_map(|(node, it)| it.groups.iter().map(move |group| (node, it, group)));
     let mut busiest =
-        Vec::from_iter(groups.filter(|(.., group)| group.rate >= least && trend.settled_for >= LASTS));
+        Vec::from_iter(groups.filter(|(.., group)| group.rate >= least && trend.settled_for >= RESTS));
     busiest.sort_by(|one, other| other.2.rate.total_cmp(&one.2.rate));
-    let (mut takers, mut moves, mut first) = (Takers::of(survey), BTreeMap::new(), None);
-    for (node, report, group) in
-        busiest.into_iter().take(BUSIEST).filter(|it| may_move(it.2.id, trend, rules))
-    {
-        let will_do = |it: &Candidate, strain| is_much_steadier(it, node) && strain <= BUSY as f32;
-        if let Some(taker) = takers.give(group, will_do) {
-            moves.insert(group.id, taker);
-            first.get_or_insert((node.address.clone(), report.workload.lateness.mean as u16));
-        }
-    }
-    let ((node, millis), moved) = (first?, moves.len());
-    place(survey, moves, Reason::UnsteadyOwner { node, millis, moved })
+    let mut takers = Takers::of(survey);
+    busiest.into_iter().take(BUSIEST).filter(|it| may_move(it.2.id, trend, rules)).find_map(
+        |(node, report, group)| {
+            let will_do = |it: &Candidate, strain| {
+                is_much_steadier(it, node) && strain - group.load <= AT_EASE as f32 && strain <= BUSY as f32
+            };
+            let reason = Reason::UnsteadyOwner {
+                node: node.address.clone(),
+                millis: report.workload.lateness.mean as u16,
+            };
+            place(survey, [(group.id, takers.give(group, will_do)?)].into(), reason)
+        },
+    )
 }
 
 fn rank(group: &GroupLoad) -> u8 {

@@ -8,20 +8,22 @@ use std::collections::BTreeSet;
 use protocol::NodeId;
 
 use super::{
-    BUSY, Candidate, FULL, LASTS, PATIENCE, Plan, Reason, Rules, SATURATED, Survey, Totals, Trend,
+    AT_EASE, BUSY, Candidate, FULL, LASTS, PATIENCE, Plan, RESTS, Reason, Rules, SATURATED, Survey, Totals,
+    Trend,
     owners::{Choice, needed},
 };
 use crate::rpc::workload::{Lateness, Workload};
 
-/// A node is late if it loses the first in most seconds, or the second on average. Among a dozen virtual machines, the best
-/// lost 0.1 ms a second, most lost 1 to 10, and the worst lost 15 to 50.
-const LATE_MILLIS: f32 = 40.0;
-const LATE_ON_AVERAGE: f32 = 12.0;
-/// Only so much counts if the node's data would be cold elsewhere. Likewise among nodes that share a machine. They
-/// take turns at waiting for its processors, so only what stops a node whole can tell them apart.
-const VERY_LATE_MILLIS: f32 = 100.0;
+/// A node that loses this in most seconds is very late, and makes payments miss their limit. Only that counts if its data would
+/// be cold elsewhere. Likewise among nodes that share a machine: they take turns at waiting for its processors, so only what
+/// stops a node whole can tell them apart.
+const VERY_LATE_MILLIS: f32 = 75.0;
+/// One that loses this on average costs a payment about 20 ms. On sixteen virtual machines, good ones lost up to 17 under load.
+const LATE_ON_AVERAGE: f32 = 30.0;
+/// At most one node in so many is struck off for that, so that the rest can take a rise in load without more moves.
+const FEW: usize = 8;
 /// Below this mean, a node is steady enough even for what all payments wait for.
-const STEADY_MILLIS: f32 = 3.0;
+const STEADY_MILLIS: f32 = 20.0;
 /// It must also be so many times as late as those that would get its work.
 const MARGIN: f32 = 3.0;
 /// A cluster with fewer transactions a second has few that meet a stall, and moves nothing for that.
@@ -53,14 +55,15 @@ impl Standard {
         Some(Self { recent: third(|it| it.reached_in(2))?, mean: third(|it| it.mean)?, is_of_neighbours })
     }
 
-    /// With `share` of the usual limits.
-    fn is_missed_by(self, node: Workload, share: f32) -> bool {
+    /// These go by `share` of the usual limits.
+    fn is_far_missed_by(self, node: Workload, share: f32) -> bool {
         let it = if self.is_of_neighbours { node.stops } else { node.lateness };
-        if self.is_of_neighbours || node.outgrows_memory {
-            return it.recent() >= share * VERY_LATE_MILLIS.max(MARGIN * self.recent);
-        }
-        it.recent() >= share * LATE_MILLIS.max(MARGIN * self.recent)
-            || it.lasting() >= share * LATE_ON_AVERAGE.max(MARGIN * self.mean)
+        it.recent() >= share * VERY_LATE_MILLIS.max(MARGIN * self.recent)
+    }
+
+    fn is_missed_by(self, node: Workload, share: f32) -> bool {
+        let is_late = node.lateness.lasting() >= share * LATE_ON_AVERAGE.max(MARGIN * self.mean);
+        self.is_far_missed_by(node, share) || is_late && !self.is_of_neighbours && !node.outgrows_memory
     }
 }
 
@@ -77,20 +80,29 @@ pub fn is_much_steadier(one: &Candidate, than: &Candidate) -> bool {
 }
 
 /// No spare takes a late owner's place unless the load needs one. Its groups then go to the heirs that are warm for them.
-pub fn strike_off(survey: Survey, totals: Totals) -> Option<Plan> {
+pub fn strike_off(survey: Survey, totals: Totals, trend: &Trend) -> Option<Plan> {
     let named =
         survey.owners_reports().filter(|(it, _)| survey.layout.names(it.id) && survey.rate() >= LEAST_RATE);
     let named = named.filter(|(_, it)| it.workload.lateness.usual() >= LATE_ON_AVERAGE);
     let mut late = Vec::from_iter(named.filter_map(|(node, report)| {
         let (standard, lateness) = (Standard::beside(survey, node)?, report.workload.lateness);
+        let is_very_late = standard.is_far_missed_by(report.workload, 1.0);
         standard.is_missed_by(report.workload, 1.0).then_some((
             node,
             lateness.usual(),
-            standard.recent.max(standard.mean),
+            standard,
+            is_very_late,
         ))
     }));
-    late.sort_by(|one, other| other.1.total_cmp(&one.1));
-    let &(_, _, others) = late.first()?;
+    late.sort_by(|one, other| other.3.cmp(&one.3).then(other.1.total_cmp(&one.1)));
+    let &(_, _, standard, is_urgent) = late.first()?;
+    if is_urgent {
+        late.retain(|&(.., is_very_late)| is_very_late);
+    } else if trend.settled_for >= RESTS && survey.layout.late.len() < survey.nodes.len().div_ceil(FEW) {
+        late.truncate(1);
+    } else {
+        return None;
+    }
     let is_fit = |it: &&Candidate| {
         !survey.owners.contains(&it.id)
             && !survey.layout.late.contains(&it.id)
@@ -98,7 +110,11 @@ pub fn strike_off(survey: Survey, totals: Totals) -> Option<Plan> {
             && is_steady(survey, it)
     };
     let spares = Vec::from_iter(survey.nodes.iter().filter(is_fit));
-    let fewest = totals.load.div_ceil(BUSY).max(totals.fullness.div_ceil(FULL)).max(1);
+    let fewest = totals
+        .load
+        .div_ceil(if is_urgent { BUSY } else { AT_EASE })
+        .max(totals.fullness.div_ceil(FULL))
+        .max(1);
     // A map that leaves out most nodes must list its owners, which would keep nodes that join from owning.
     let fewest =
         if survey.layout.owners.is_none() { fewest.max(survey.nodes.len().div_ceil(2)) } else { fewest };
@@ -114,8 +130,9 @@ pub fn strike_off(survey: Survey, totals: Totals) -> Option<Plan> {
             owners.len() + needed(totals).min(totals.owners).saturating_sub(totals.owners - struck.len());
         *named = Choice { nodes: stay.chain(spares).collect(), owners }.resize(count).owners;
     }
-    let nodes = Vec::from_iter(late.iter().map(|(it, millis, _)| (it.address.clone(), *millis as u16)));
-    (!nodes.is_empty()).then(|| Plan::new(layout, Reason::Late { nodes, others: others as u16 }))
+    let nodes = Vec::from_iter(late.iter().map(|(it, millis, ..)| (it.address.clone(), *millis as u16)));
+    (!nodes.is_empty())
+        .then(|| Plan::new(layout, Reason::Late { nodes, others: standard.recent.max(standard.mean) as u16 }))
 }
 
 /// Those that have long been steady may own again. So must the least late, if the owners cannot do without.
@@ -148,7 +165,7 @@ pub fn steadier_sequencer(survey: Survey, next: Option<&Plan>, trend: &Trend) ->
     let (best, its) = others.min_by_key(|(it, report)| (it.unsteadiness(), report.workload.busy))?;
     let [ours, theirs] = [report, its].map(|it| it.workload.lateness);
     let has_lasted = |seconds| trend.sequenced_for.is_none_or(|it| it >= seconds);
-    let is_late = Standard::beside(survey, sequencer)?.is_missed_by(report.workload, 1.0);
+    let is_late = Standard::beside(survey, sequencer)?.is_far_missed_by(report.workload, 1.0);
     let should_move =
         is_late && has_lasted(2 * LASTS) || is_much_steadier(best, sequencer) && has_lasted(2 * PATIENCE);
     (should_move && survey.rate() >= LEAST_RATE).then(|| {

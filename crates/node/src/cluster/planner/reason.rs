@@ -28,7 +28,6 @@ pub enum Reason {
     UnsteadyOwner {
         node: Arc<str>,
         millis: u16,
-        moved: usize,
     },
     UnsteadySequencer {
         node: Arc<str>,
@@ -59,11 +58,8 @@ impl fmt::Display for Reason {
             Self::Uneven { node, load, mean, moved } => {
                 write!(f, "{node} was {load}% busy and the mean was {mean}%, so {moved} groups moved")
             }
-            Self::UnsteadyOwner { node, millis, moved } => {
-                write!(
-                    f,
-                    "{node} lost {millis} ms a second to stalls, so {moved} of the busiest groups moved"
-                )
+            Self::UnsteadyOwner { node, millis } => {
+                write!(f, "{node} lost {millis} ms a second to stalls, so one of the busiest groups moved")
             }
             Self::UnsteadySequencer { node, millis, others } => {
                 write!(
