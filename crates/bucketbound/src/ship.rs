@@ -22,6 +22,7 @@ pub async fn run(Args { route }: Args) -> anyhow::Result<()> {
         (Shipper { backup, part_bytes: Shipper::PART_BYTES }, progress::bar("Seeding databases", "pos", 0));
     shipper.seed(progress::counting(&bar)).await?;
     bar.finish_and_clear();
+    drop(bar);
     println!(
         "{to} is a standby, and is kept up to date until this is stopped. Run nodes on it, which apply what is shipped."
     );
