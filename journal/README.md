@@ -174,6 +174,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | speed | [Hiding cache misses saved no processor time](hiding-cache-misses.md) | current |
 | speed | [A log does not keep the holder of a row lock waiting for company](hurrying-the-log-for-lock-holders.md) | current |
 | speed | [Lanes: keeping little while a transaction waits](lanes.md) | current |
+| speed | [The writes that queue for one database make one version](merging-queued-writes.md) | current |
 | speed | [Each kind of work is left to one thread, and a busy node works in rounds](one-thread-for-each-kind-of-work.md) | current |
 | speed | [Other statements against PostgreSQL, and reads that are always long](other-statements-against-postgres.md) | current |
 | speed | [Under overload, new work waits at the door and not in the scheduler](overload.md) | current |

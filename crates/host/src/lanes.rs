@@ -98,6 +98,24 @@ impl<K: Hash + Eq + Clone, T> Lanes<K, T> {
         .await;
     }
 
+    /// For the lane's own task, which may take up to `most` pieces early.
+    pub fn take(&self, key: &K, most: usize, into: &mut Vec<T>) {
+        self.with_queue(key, |queue| into.extend(queue.drain(..most.min(queue.len()))));
+    }
+
+    /// Those that it took and has not begun, in their order.
+    pub fn put_back(&self, key: &K, pieces: impl DoubleEndedIterator<Item = T>) {
+        self.with_queue(key, |queue| pieces.rev().for_each(|piece| queue.push_front(piece)));
+    }
+
+    pub fn has_queue(&self, key: &K) -> bool {
+        self.with_queue(key, |queue| !queue.is_empty())
+    }
+
+    fn with_queue<R>(&self, key: &K, act: impl FnOnce(&mut VecDeque<T>) -> R) -> R {
+        act(&mut self.lanes.lock().get_mut(key).expect("only its own task ends a lane").queue)
+    }
+
     /// If there is none, the lane ends, unless its `task` has more to wait for.
     fn next(&self, key: &K, task: Option<&Waker>) -> Option<T> {
         let mut lanes = self.lanes.lock();

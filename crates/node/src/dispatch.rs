@@ -1,5 +1,7 @@
 //! Hands each request and notice to the part of the incarnation that serves it.
 
+mod merging;
+
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use front::Cancel;
@@ -223,7 +225,10 @@ impl Incarnation {
         if !delay.is_zero() {
             self.host.sleep(delay).await;
         }
-        let begin = |(request, caller, came): (_, Caller, _)| -> BoxFuture<()> {
+        let begin = |next| -> BoxFuture<()> {
+            let Some((request, caller, came)) = self.merge_from(&shard, next) else {
+                return Box::pin(async {});
+            };
             if caller.cancel.initialized() {
                 return Box::pin(async { caller.refuse(Refusal::Canceled) });
             } else if self.host.now() - came > LOCK_PATIENCE {

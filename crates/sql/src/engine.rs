@@ -114,7 +114,7 @@ pub struct Engine {
     seats: Seats,
     pool: Arc<Pool>,
     fingerprint_key: FingerprintKey,
-    planted_bug: Option<PlantedBug>,
+    pub(crate) planted_bug: Option<PlantedBug>,
     pub capture: crate::feed::Switch,
 }
 

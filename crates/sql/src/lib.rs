@@ -39,6 +39,7 @@ mod leftovers;
 mod limits;
 mod lines;
 pub mod locks;
+mod merging;
 mod naming;
 mod notify;
 pub mod oids;
@@ -89,6 +90,7 @@ pub use limits::{
     Limits, Progress, builds_too_much, cannot_sort, is_from_sorting, timed_out, writes_too_much,
 };
 pub use lines::Lines;
+pub use merging::Merged;
 pub use naming::{Leads, Naming, PUBLIC, Reached, SessionNames};
 pub use notify::{Notification, Notifications};
 pub use owed::Owed;

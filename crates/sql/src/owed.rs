@@ -122,20 +122,15 @@ impl Owed {
         Some((database, notifications.to_vec()))
     }
 
+    pub(crate) fn is_nothing(&self) -> bool {
+        matches!(self, Self { notifications: None, rows: None, deferred_by: None, clock: 0, .. })
+            && self.left_open.is_empty()
+            && self.new_rows.is_empty()
+            && self.footprint.is_empty()
+    }
+
     pub(crate) fn put_on(self, image: Image) -> Image {
-        match self {
-            Self {
-                notifications: None,
-                rows: None,
-                deferred_by: None,
-                clock: 0,
-                new_rows,
-                footprint,
-                left_open,
-                ..
-            } if left_open.is_empty() && new_rows.is_empty() && footprint.is_empty() => image,
-            owed => image.with_note(Some(Arc::new(owed))),
-        }
+        if self.is_nothing() { image } else { image.with_note(Some(Arc::new(self))) }
     }
 
     pub(crate) fn note_settings(&mut self, settings: &[Setting]) {

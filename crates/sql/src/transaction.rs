@@ -7,8 +7,8 @@ use account::Metered;
 use values::{Env, Phase, Result, SqlError, SqlState, Value, Zone, fail};
 
 use crate::{
-    Answer, Column, Command, Description, Effects, Format, Formats, Progress, Reached, Source, Statement,
-    Stop,
+    Answer, Column, Command, Description, Effects, Format, Formats, Progress, Reached, RunOptions, Source,
+    Statement, Stop,
     across::header,
     advisory, define, naming, oids, permit,
     plan::{HiddenCatalogs, Plan, Step, Work},
@@ -38,6 +38,8 @@ pub struct Transaction<'a> {
     carried: run::Carried,
     moves_table: bool,
     has_moved_table: bool,
+    /// Other transactions come before and after it in the same one of SQLite's.
+    is_merged: bool,
     of_failure: Option<Box<Effects>>,
     rights_change: Option<Arc<RightsChange>>,
 }
@@ -61,6 +63,7 @@ impl<'a> Transaction<'a> {
             carried,
             moves_table,
             has_moved_table,
+            is_merged: false,
             of_failure: None,
             rights_change,
         }
@@ -174,7 +177,8 @@ impl<'a> Transaction<'a> {
         let one_read = matches!(statements, [only] if !only.may_write())
             && !self.schema.has_deferrable_keys
             && self.schema.catalog.new_labels.is_empty();
-        if !one_read {
+        let begins = !one_read && !self.is_merged;
+        if begins {
             self.connection.begin()?;
         }
         let clock = self.connection.context().owed.clock;
@@ -270,7 +274,7 @@ impl<'a> Transaction<'a> {
         if *self.defined {
             schema::store(self.connection, &self.schema.catalog, &self.caches.fingerprint_key)?;
         }
-        if !one_read {
+        if begins {
             self.connection.commit()?;
         }
         let context = &mut *self.connection.context();
@@ -281,6 +285,36 @@ impl<'a> Transaction<'a> {
         context.locks.new_rows.retain(|_| !last);
         context.locks.footprint.report(footprint, last);
         Ok(self.has_changed_locks || !self.schema.catalog.is_blank() || context.owed.notifications.is_some())
+    }
+
+    /// Runs whole transactions in one of SQLite's, and commits that. It fails at the first that does more than change rows
+    /// and answer, and `ended` then has those before it.
+    pub fn run_merged(
+        &mut self,
+        transactions: &[&[Statement]],
+        options: &RunOptions,
+        ended: &mut Vec<Output>,
+    ) -> Result<()> {
+        self.is_merged = true;
+        self.connection.begin()?;
+        for statements in transactions {
+            let mut output = Output { answers: Vec::with_capacity(statements.len()), ..Output::default() };
+            self.run(&Vec::from_iter(*statements), true, None, &mut output)?;
+            let context = &mut *self.connection.context();
+            if *self.defined
+                || self.has_changed_locks
+                || context.stop.is_some()
+                || output.unanswered.is_some()
+                || !std::mem::take(&mut context.owed).is_nothing()
+            {
+                fail!(CANCELED, "the run was stopped");
+            }
+            (self.carried, context.error) = Default::default();
+            context.forget_run();
+            context.begin_run(options);
+            ended.push(output);
+        }
+        self.connection.commit()
     }
 
     /// Comes before any change to SQLite's schema.
@@ -714,7 +748,7 @@ mod tests {
     use pages::Image;
 
     use super::*;
-    use crate::{Arguments, Effect, Engine, RunOptions, sqlite::Bound};
+    use crate::{Arguments, Effect, Engine, sqlite::Bound};
 
     #[test]
     fn a_cell_that_cannot_be_read_is_not_put_in_order() {

@@ -26,7 +26,7 @@ use crate::{
     plan::Plan,
     rights::Authority,
     schema::{self, FingerprintKey, Schema, schema_fingerprint},
-    sqlite::{Connection, context::Shelf},
+    sqlite::Connection,
     transaction::Transaction,
 };
 
@@ -125,8 +125,7 @@ impl Worker {
         context.owed = owed.cloned().unwrap_or_default();
         options.database.clone_into(&mut context.database);
         context.spare_pages = image.spare_pages();
-        (context.counters.era, context.counters.is_past) = (options.era, options.is_past);
-        context.locks.locking = options.locking.clone();
+        context.begin_run(options);
         context.locks.new_rows = std::mem::take(&mut context.owed.new_rows);
         context.locks.footprint = std::mem::take(&mut context.owed.footprint);
         drop(context);
@@ -155,7 +154,7 @@ impl Worker {
             ..std::mem::take(&mut context.owed)
         };
         // The next database to use this connection may be another merchant's.
-        (context.shelf, (context.locks, context.counters)) = (Shelf::default(), Default::default());
+        context.forget_run();
         context.rights_change = None;
         if defined {
             context.catalog = Arc::default();

@@ -55,6 +55,8 @@ impl Incarnation {
                 => metrics.latencies.clone();
             aborts, "Tries of cross-database transactions that aborted. Most are tried again unnoticed"
                 => metrics.aborts.clone();
+            merged_writes, "Writes that had queued for one database, and were committed together with others"
+                => metrics.merged_writes.clone();
             in_doubt, "Cross-database transactions that await a decision" => ConstGauge::new(status.in_doubt);
             longest_doubt_seconds, "The longest of those waits" => seconds(status.longest_doubt_ms);
 

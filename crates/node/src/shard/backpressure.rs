@@ -116,13 +116,17 @@ impl Backpressure {
 
     /// Waits until a write of about `bytes` may run.
     pub async fn admit_write(&self, tenant: &Arc<str>, bytes: usize) -> Result<Admitted, Cause> {
-        let route = if self.shared.pages.should_stage(bytes) { Route::Staged } else { Route::Log };
-        match route {
-            Route::Log if self.is_open(route, bytes) && self.gap_after(route, bytes).is_none() => {
-                Ok(Admitted::default())
-            }
-            _ => Box::pin(self.queue_write(route, tenant, bytes)).await,
+        if self.admits_at_once(bytes) {
+            return Ok(Admitted::default());
         }
+        let route = if self.shared.pages.should_stage(bytes) { Route::Staged } else { Route::Log };
+        Box::pin(self.queue_write(route, tenant, bytes)).await
+    }
+
+    pub fn admits_at_once(&self, bytes: usize) -> bool {
+        !self.shared.pages.should_stage(bytes)
+            && self.is_open(Route::Log, bytes)
+            && self.gap_after(Route::Log, bytes).is_none()
     }
 
     /// Whether a write that turned out to be large should be dropped, to wait its turn and run again.

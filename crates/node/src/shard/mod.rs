@@ -20,6 +20,7 @@ pub mod heir;
 pub mod lock;
 pub mod lock_waits;
 pub mod locker;
+pub mod merging;
 pub mod meter;
 pub mod notifier;
 pub mod open;

@@ -90,7 +90,18 @@ impl Change {
     }
 }
 
+/// See [`sql::Merged`].
+pub struct Merged {
+    pub transactions: Vec<(Vec<sql::Answer>, Footprint)>,
+    pub change: Option<Change>,
+}
+
 impl Ran {
+    fn of_image(image: Image, round: sql::feed::Round) -> Self {
+        let (results, drawn, unanswered, footprint, short, delta, first_lock) = Default::default();
+        Self { results, image: Some(image), drawn, unanswered, footprint, short, delta, first_lock, round }
+    }
+
     /// `None` if it has neither changed anything nor notified.
     pub fn change(&self, base: &Image) -> Option<Change> {
         let image = self.image.as_ref()?;
@@ -312,6 +323,28 @@ impl Runner {
         });
         self.count(shard, part, goal, performed.as_ref().ok(), self.host.now() - began);
         self.conclude(shard, part, goal, performed, effort).await
+    }
+
+    /// Runs the first of these whole transactions, which have the same tenant and limits, to one change. The rest must run alone.
+    pub fn run_merged(&self, shard: &Shard, image: &Image, parts: &[&Arc<Part>]) -> Option<Merged> {
+        let (first, front, engine) = (parts[0], &self.shared.front, &self.shared.engine);
+        let locking = Some(locking(shard, first, Goal::Commit, None)).filter(|it| it.is_taken.is_none())?;
+        let (budget, limits) = (Some(self.budget_of(first.tenant())), first.terms.limits);
+        let options = RunOptions { budget, limits, locking, ..inline(shard, Goal::Commit) };
+        let (round, began) = (engine.capture.round(), self.host.now());
+        let merged =
+            engine.run_merged(image, &Vec::from_iter(parts.iter().map(|it| &it.statements[..])), &options);
+        let (count, now) = (merged.as_ref().map_or(0, |it| it.transactions.len()), self.host.now());
+        if now - began > Debts::BRIEF * count.max(1) as u32 {
+            front.debts.charge(first.tenant(), now - began, now);
+        }
+        let ran = merged.as_ref().map(|it| Ran::of_image(it.image.clone(), round));
+        self.count(shard, first, Goal::Commit, ran.as_ref(), now - began);
+        let mut transactions = merged?.transactions;
+        for (answers, _) in &mut transactions {
+            count_answers(answers, &front.transit, first.tenant()).ok()?;
+        }
+        Some(Merged { transactions, change: ran?.change(image) })
     }
 
     /// Adds an attempt to `pg_stat_database`. A brief one never waits, so the clock gives its processor time.

@@ -18,6 +18,7 @@ use super::{
     group::{Closed, Group},
     habit::Habit,
     lock::{Guard, Lock},
+    merging::MergeSize,
     write_rate::Debt,
 };
 use crate::config::Tuning;
@@ -56,6 +57,7 @@ pub struct Shard {
     pub staging: Staging,
     pub debt: Debt,
     pub habit: Habit,
+    pub merge_size: MergeSize,
     pub(super) lock: Arc<Lock>,
     /// Made when the first is taken.
     pub row_locks: std::sync::OnceLock<Arc<super::row_locks::RowLocks>>,
@@ -202,6 +204,7 @@ impl Shard {
             archive: archive.into(),
             debt: Debt::default(),
             habit: Habit::default(),
+            merge_size: MergeSize::default(),
             lock: Arc::default(),
             row_locks: Default::default(),
             guests: Default::default(),
@@ -348,6 +351,18 @@ impl Shard {
             guard = host.timeout(patience, self.lock.take(waiter, since)) => Ok(guard.ok_or(Cause::LockBusy)?),
             refusal = must_give_up => Err(refusal),
         }
+    }
+
+    /// For writes that are merged. They are [counted](Self::count_merged) once it is known how many they are.
+    pub fn try_lock(&self) -> Option<Guard> {
+        self.lock.try_take(Waiter::Alone)
+    }
+
+    /// Taking the tip has counted the first as a use.
+    pub fn count_merged(&self, writes: u32) {
+        let Traffic { locks, uses, all_uses, .. } = &mut self.state.lock().traffic;
+        (*locks, *uses, *all_uses) =
+            (*locks + writes, *uses + writes - 1, all_uses.saturating_add(writes - 1));
     }
 
     /// See [`Lock::stamped_through`].

@@ -5,6 +5,7 @@
 //! hits a duplicate key concludes that it has been paid.
 
 mod building;
+mod merging;
 
 use std::{pin::pin, sync::Arc};
 
@@ -14,6 +15,7 @@ use protocol::{Log, Ticket};
 use sql::Answer;
 
 use self::building::Way;
+pub use self::merging::may_merge;
 use super::{joint_snapshot::JointSnapshots, parking::Awaited};
 use crate::{
     health::Health,

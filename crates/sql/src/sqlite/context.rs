@@ -65,6 +65,15 @@ pub struct Context {
 }
 
 impl Context {
+    pub fn begin_run(&mut self, options: &crate::RunOptions) {
+        (self.counters.era, self.counters.is_past) = (options.era, options.is_past);
+        self.locks.locking = options.locking.clone();
+    }
+
+    pub fn forget_run(&mut self) {
+        (self.shelf, self.locks, self.counters) = Default::default();
+    }
+
     pub fn running(&mut self) -> &mut Running {
         self.running.as_mut().expect("only a statement that is ready for stored code calls any")
     }

@@ -1,0 +1,57 @@
+//! How many of a shard's queued writes to [merge](sql::Merged).
+//!
+//! One that cannot be merged makes those before it run twice. So the number grows slowly while merges succeed, and halves when
+//! one is cut short. A shard whose writes all notify, or mostly miss a page, hardly ever tries.
+
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
+
+/// They hold the lock for under a millisecond, and one merge in seven meets the retry of a write if 1% are delivered twice.
+const MOST: i32 = 16;
+const AT_FIRST: i32 = 4;
+/// So many run alone once even two could not be merged.
+const REST: i32 = 64;
+
+/// Below two, it counts up through a rest. Only the shard's lane uses it.
+pub struct MergeSize(AtomicI32);
+
+impl Default for MergeSize {
+    fn default() -> Self {
+        Self(AT_FIRST.into())
+    }
+}
+
+impl MergeSize {
+    /// `None` if the next write is to run alone.
+    pub fn next(&self) -> Option<usize> {
+        match self.0.load(Relaxed) {
+            size @ 2.. => Some(size as usize),
+            resting => {
+                self.0.store(resting + 1, Relaxed);
+                None
+            }
+        }
+    }
+
+    pub fn note(&self, was_whole: bool) {
+        let next = match self.0.load(Relaxed) {
+            size if was_whole => MOST.min(size + 1),
+            ..=2 => 2 - REST,
+            size => (size + 1) / 2,
+        };
+        self.0.store(next, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merges_that_keep_failing_become_rare_and_grow_again_once_they_succeed() {
+        let size = MergeSize::default();
+        let tries =
+            |succeed| Vec::from_iter((0..1000).filter_map(|_| size.next().inspect(|_| size.note(succeed))));
+        assert!(tries(false).len() < 20);
+        assert_eq!(tries(true).last(), Some(&(MOST as usize)));
+    }
+}
