@@ -107,6 +107,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [EXPLAIN ANALYZE counts each scan's rows with a function](counting-each-scans-rows.md) | current |
 | sql | [Definitions, catalogs and names, held to PostgreSQL's](definitions-and-names.md) | current |
 | sql | [Which refusals to remove first](fewer-refusals.md) | current |
+| sql | [Fleet tables](fleet-tables.md) | current |
 | sql | [Functions that nobody marked, in reports](functions-that-nobody-marked.md) | current |
 | sql | [Holding our answers to a real PostgreSQL's](holding-answers-to-postgres.md) | current |
 | sql | [Joins in a form that SQLite can index](joins-that-sqlite-can-index.md) | current |

@@ -332,6 +332,7 @@ impl<'a> Relation<'a> {
             Self::Table(Table { query: Some(_), .. }) => Object::MaterializedView,
             Self::Table(_) => Object::Table,
             Self::Index(..) => Object::Index,
+            Self::View(view) if view.is_fleet() => Object::ForeignTable,
             Self::View(_) => Object::View,
             Self::Sequence(_) => Object::Sequence,
         }
@@ -447,7 +448,10 @@ impl Catalog {
 
     /// Of the views, materialized or not.
     pub fn queries(&self) -> impl Iterator<Item = &View> {
-        self.views.iter().chain(self.tables.iter().filter_map(|table| table.query.as_deref()))
+        self.views
+            .iter()
+            .filter(|view| !view.is_fleet())
+            .chain(self.tables.iter().filter_map(|table| table.query.as_deref()))
     }
 
     pub fn policies(&self) -> impl Iterator<Item = (&Table, &Policy<View>)> {
@@ -595,7 +599,16 @@ impl View {
 
     /// `local` or `cascaded`.
     pub fn check_option(&self) -> Option<&str> {
-        self.parameters.iter().find_map(|parameter| parameter.strip_prefix("check_option="))
+        self.option("check_option")
+    }
+
+    pub fn option(&self, name: &str) -> Option<&str> {
+        self.parameters.iter().find_map(|parameter| parameter.strip_prefix(name)?.strip_prefix('='))
+    }
+
+    /// Whether it stands for a table of many databases. Its query then has no columns. From format 14.
+    pub fn is_fleet(&self) -> bool {
+        self.option("databases").is_some()
     }
 }
 

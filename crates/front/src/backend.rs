@@ -238,6 +238,17 @@ pub trait Backend: Clone + Send + 'static {
         async { Err(no_past()) }
     }
 
+    /// The rows of a fleet table, as of the moment in `terms`. That `is_agreed` if [`Backend::agree_on_time`] gave it.
+    fn gather(
+        &mut self,
+        _: sql::across::Gather,
+        _terms: Terms,
+        _is_agreed: bool,
+        _: &Cancel,
+    ) -> impl Future<Output = Result<bytes::Bytes, SqlError>> + Send {
+        async { Err(no_past()) }
+    }
+
     /// How long the past is kept.
     fn retention(&mut self, _: &Cancel) -> impl Future<Output = Result<Duration, SqlError>> + Send {
         async { Ok(Duration::ZERO) }

@@ -1,31 +1,62 @@
-//! Which statements are known to find all their tables in the first entry of a search path that has more.
+//! Which statements are known to need no [look-up](crate::session::bringing), though their words leave that open.
 //!
 //! Frameworks set `search_path = merchant, public` for every statement, and few of those mean `public`. All merchants have
-//! the same tables, so what one has shown of a template is a good guess for the next. A wrong guess costs a second run.
+//! the same tables, so what one has shown of a template is a good guess for the next. And any name could be a fleet table's, but
+//! few databases have one. A wrong guess costs a second run.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use host::Map;
 use parking_lot::Mutex;
+use sql::asking::hash;
 
 /// Beyond this all are forgotten, which costs each a look-up.
 const MOST_TEMPLATES: usize = 1 << 16;
 /// How often in a row a template that has gone further must stay at home, before that is taken for granted again.
 const DOUBT: u8 = 64;
 
-/// By each template's hash, how much doubt is left.
 #[derive(Default)]
-pub struct Paths(Mutex<Map<u64, u8>>);
+pub struct Paths {
+    /// How much doubt is left, by the hash of a template, or of that and a suspect's name.
+    doubts: Mutex<Map<u64, u8>>,
+    /// A bit for the hash of each database that may have a fleet table. Most statements look at nothing else.
+    suspects: [AtomicU64; 32],
+    has_suspects: std::sync::atomic::AtomicBool,
+}
 
 impl Paths {
-    pub fn stays_at_home(&self, template: u64) -> bool {
-        self.0.lock().get(&template) == Some(&0)
+    fn bit(&self, database: &str) -> (&AtomicU64, u64) {
+        let hash = hash(database);
+        (&self.suspects[(hash >> 6) as usize % self.suspects.len()], 1 << (hash % 64))
     }
 
-    pub fn note(&self, template: u64, stayed_at_home: bool) {
-        let mut known = self.0.lock();
+    pub fn is_suspect(&self, database: &str) -> bool {
+        self.has_suspects.load(Relaxed) && {
+            let (word, bit) = self.bit(database);
+            word.load(Relaxed) & bit != 0
+        }
+    }
+
+    pub fn suspect(&self, database: &str) {
+        let (word, bit) = self.bit(database);
+        word.fetch_or(bit, Relaxed);
+        self.has_suspects.store(true, Relaxed);
+    }
+
+    fn key(&self, database: &str, template: u64) -> u64 {
+        if self.is_suspect(database) { template ^ hash(database) } else { template }
+    }
+
+    pub fn stays_at_home(&self, database: &str, template: u64) -> bool {
+        self.doubts.lock().get(&self.key(database, template)) == Some(&0)
+    }
+
+    pub fn note(&self, database: &str, template: u64, stayed_at_home: bool) {
+        let mut known = self.doubts.lock();
         if known.len() >= MOST_TEMPLATES {
             known.clear();
         }
-        let doubt = known.entry(template).or_default();
+        let doubt = known.entry(self.key(database, template)).or_default();
         *doubt = if stayed_at_home { doubt.saturating_sub(1) } else { DOUBT };
     }
 }

@@ -130,6 +130,13 @@ impl Handler for Incarnation {
                 let news = async { Ok(Reply::News(self.notifier.answer(*poll).await)) };
                 plain(self.health.unless_canceled(&cancel.unwrap_or_default(), news).await)
             }),
+            Request::Scan(scan, groups) => Box::pin(async move {
+                plain(
+                    self.health
+                        .unless_canceled(&cancel.unwrap_or_default(), self.scanner.answer(scan, groups))
+                        .await,
+                )
+            }),
             Request::Changes(asked) => Box::pin(async move {
                 plain(
                     self.health

@@ -122,6 +122,21 @@ impl PageStore {
         newest: Option<Head>,
         epoch: u64,
     ) -> Result<(Archive, Image, Option<Bytes>), PageError> {
+        self.open_with(prefix, newest, epoch, Urgency::Opening).await
+    }
+
+    /// A snapshot's image for one read, with nothing fetched ahead.
+    pub async fn glance(self: &Arc<Self>, prefix: &str, head: Head) -> Result<Image, PageError> {
+        Ok(self.open_with(prefix, Some(head), u64::MAX, Urgency::Glance).await?.1)
+    }
+
+    async fn open_with(
+        self: &Arc<Self>,
+        prefix: &str,
+        newest: Option<Head>,
+        epoch: u64,
+        urgency: Urgency,
+    ) -> Result<(Archive, Image, Option<Bytes>), PageError> {
         let shelf = self.shelf(prefix, Lenders::default());
         let mut archive = Archive {
             staging: Staging::new(&shelf, epoch),
@@ -140,9 +155,12 @@ impl PageStore {
             return Ok((archive, Image::empty(), None));
         };
 
-        self.prefetcher.note_opening(self.host.now());
+        let will_serve = urgency == Urgency::Opening;
+        if will_serve {
+            self.prefetcher.note_opening(self.host.now());
+        }
         let address = newest.address(prefix);
-        let head = self.read_head(&address, newest.bytes.into(), Urgency::Opening).await?;
+        let head = self.read_head(&address, newest.bytes.into(), urgency).await?;
         let head_bytes = head.len();
         let mut manifest = self.compute(head_bytes, move || Manifest::decode(&address.key, &head)).await?;
         let contents = Contents::take(&mut manifest);
@@ -151,7 +169,7 @@ impl PageStore {
         }
         let snapshot =
             archive.install(&manifest, (head_bytes as u32, newest.spot), Generation::next(), &contents);
-        if !contents.root.objects.is_empty() {
+        if will_serve && !contents.root.objects.is_empty() {
             self.prefetcher.enqueue(&archive.shelf);
         }
         archive.staging.number_above(snapshot.number);

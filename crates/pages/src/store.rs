@@ -101,6 +101,8 @@ pub(crate) enum Urgency {
     Scattered,
     /// A transaction may soon want them, so only pages that come many to a request are worth having.
     Guess,
+    /// A scan of many databases is, which has no more use for this one.
+    Glance,
     /// Nobody is waiting.
     Ahead,
 }
@@ -419,7 +421,9 @@ impl PageStore {
             self.forget_on_disk(name, length as u32);
         }
         let start = self.download(address, Wanted::Range(0..length), urgency).await?;
-        if let Some(head) = manifest::head_bytes(&start).filter(|head| (1..=start.len()).contains(head)) {
+        if let Some(head) = manifest::head_bytes(&start).filter(|head| (1..=start.len()).contains(head))
+            && urgency != Urgency::Glance
+        {
             self.keep_on_disk(manifest::disk_name(&address.key, head as u64), 0, start.slice(..head));
         }
         Ok(start)
@@ -493,7 +497,9 @@ impl PageStore {
             Urgency::Opening => self.bucket.at_front(Class::Takeover),
             Urgency::Demand => self.bucket.for_class(Class::Read),
             Urgency::Again => self.bucket.for_task(Class::Read),
-            Urgency::Bulk | Urgency::Scattered | Urgency::Guess => self.bucket.for_class(Class::Bulk),
+            Urgency::Bulk | Urgency::Scattered | Urgency::Guess | Urgency::Glance => {
+                self.bucket.for_class(Class::Bulk)
+            }
             Urgency::Ahead => self.background(),
         };
         // A member moves from its pack to its own key, so that is always the last place to look.

@@ -172,6 +172,10 @@ pub fn explain(mut error: SqlError, statement: &Statement, database: &str, is_mi
     if error.message == NO_SCHEMA_SELECTED {
         return naming.check_absent().err().unwrap_or(error);
     }
+    let may_look_up = statement.sender.may_be_asked.contains(Wants::LOOK_UP);
+    if may_look_up && crate::across::fleet::is_misplaced(&error) {
+        return question(Wants::LOOK_UP);
+    }
     let Some((kind, name)) = what_is_absent(&error) else { return error };
     // A query or a write misses the table, and so does a definition by a query. Anything else misses the schema.
     let words = || statement.template.split(|letter: char| !letter.is_ascii_alphabetic());
@@ -189,9 +193,7 @@ pub fn explain(mut error: SqlError, statement: &Statement, database: &str, is_mi
     let better = match (kind, name.split_once('.')) {
         ("type" | "function", None) if values::is_builtin(name) || names_no_stranger() => Ok(()),
         _ if misses_schema && (!is_data || (kind != "relation" && name.contains('.'))) => no_schema(database),
-        ("relation", None) if statement.sender.may_be_asked.contains(Wants::LOOK_UP) => {
-            Err(question(Wants::LOOK_UP))
-        }
+        ("relation", None) if may_look_up && naming.leads == Leads::Onward => Err(question(Wants::LOOK_UP)),
         ("relation" | "type" | "function" | "constraint", None) => naming.check_absent(),
         // The database's name is in a value, which was read as the client meant it, unless the scanner left it in the text.
         _ if name.split('.').next() == Some(database) && !is_in_text() => Ok(()),

@@ -56,6 +56,8 @@ pub enum Object {
     Publication,
     Aggregate,
     Operator,
+    /// From format 14.
+    ForeignTable,
 }
 
 impl Object {
@@ -83,6 +85,7 @@ impl Object {
             Self::Publication => "PUBLICATION",
             Self::Aggregate => "AGGREGATE",
             Self::Operator => "OPERATOR",
+            Self::ForeignTable => "FOREIGN TABLE",
         }
     }
 }

@@ -8,7 +8,7 @@ use crate::{
 };
 
 /// Each statement gives this SQLSTATE, or this for its first row.
-async fn check(wire: &mut Wire, steps: &[(&str, &str)]) -> Result<()> {
+pub async fn check(wire: &mut Wire, steps: &[(&str, &str)]) -> Result<()> {
     for (sql, expected) in steps {
         let reply = wire.send(&Request::parse(sql)).await?;
         let row = reply.lines.iter().find(|line| line.starts_with('\'')).map(|it| it.replace('\'', ""));
@@ -42,6 +42,11 @@ async fn only_the_rows_and_columns_that_matter_are_brought() -> Result<()> {
         (
             "SELECT count(*) FROM mine.t WHERE EXISTS (SELECT body FROM theirs.large l WHERE l.a < 9 AND l.a = t.a)",
             "2",
+        ),
+        ("SELECT n FROM mine.t, (SELECT sum(length(body)) AS n FROM theirs.large) l", "17000000"),
+        (
+            "SELECT length(body) FROM mine.t, (SELECT body FROM theirs.large ORDER BY a DESC LIMIT 2) l",
+            "100000",
         ),
         // The limit is for all parts together.
         (

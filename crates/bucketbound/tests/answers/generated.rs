@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use lab::fuzz::setting;
 
@@ -64,12 +64,60 @@ fn spread(setup: Vec<Request>, seed: u64) -> Vec<Request> {
     script.iter().map(|sql| Request::parse(sql)).collect()
 }
 
-async fn round(mut pair: Pair, seed: u64, is_spread: bool) -> Result<Vec<(String, String)>> {
+#[derive(Clone, Copy, PartialEq)]
+enum Layout {
+    OneDatabase,
+    ThreeDatabases,
+    /// Only queries.
+    Fleet,
+}
+
+/// Deals each relation's rows out to three databases, and makes its name that of a fleet table over them.
+async fn deal_out(Pair { ours, real }: &mut Pair) -> Result<()> {
+    let first_cell = |reply: Reply| reply.lines[1].trim_matches('\'').replace("\\", "");
+    let own = first_cell(ours.send(&Request::parse("SELECT current_schema")).await?);
+    for name in ["0", "1", "2", "fleet"] {
+        ours.run(&format!("CREATE DATABASE {own}_{name}")).await?;
+    }
+    for table in ["a", "b", "c", "v"] {
+        let list = "string_agg(quote_ident(attname) || ' ' || format_type(atttypid, atttypmod), ', ' ORDER BY attnum)";
+        let columns =
+            format!("SELECT {list} FROM pg_attribute WHERE attrelid = '{table}'::regclass AND attnum > 0");
+        let columns = first_cell(real.send(&Request::parse(&columns)).await?);
+        for number in 0..3 {
+            let rows = format!("SELECT * FROM {own}.{table} r WHERE length(r::text) % 3 = {number}");
+            let share = format!("{own}_{number}.{table}");
+            ours.run(&format!("CREATE TABLE {share} ({columns}); INSERT INTO {share} {rows}")).await?;
+        }
+        let options = format!("SERVER fleet OPTIONS (databases '{own}_?')");
+        ours.run(&format!("CREATE FOREIGN TABLE {own}_fleet.{table} ({columns}) {options}")).await?;
+    }
+    // Agreeing on a moment for each query would take most of the time.
+    let now = first_cell(ours.send(&Request::parse("SELECT now()")).await?);
+    ours.run(&format!("SET search_path = {own}_fleet; SET bucketbound.as_of = '{now}'")).await
+}
+
+async fn round(mut pair: Pair, seed: u64, layout: Layout) -> Result<Vec<(String, String)>> {
     let mut generator = Generator::new(seed);
     let mut outcomes = Vec::new();
-    let mut requests = if is_spread { spread(generator.setup(), seed) } else { generator.setup() };
+    let mut requests = generator.setup();
+    if layout == Layout::ThreeDatabases {
+        requests = spread(requests, seed);
+    } else if layout == Layout::Fleet {
+        for request in requests.drain(..) {
+            ensure!(matches!(pair.compare(&request).await?, Verdict::Same(_)), "{}", request.sql);
+        }
+        deal_out(&mut pair).await?;
+    }
     while outcomes.len() < STATEMENTS_PER_ROUND {
-        requests.iter_mut().for_each(|request| request.without_sources = is_spread);
+        requests.iter_mut().for_each(|request| request.without_sources = layout != Layout::OneDatabase);
+        let writes = |it: &Request| {
+            is_write(it)
+                || ["INSERT", "UPDATE", "DELETE", "SAVEPOINT"].iter().any(|verb| it.sql.contains(verb))
+        };
+        if layout == Layout::Fleet && requests.iter().any(writes) {
+            requests.clear();
+        }
         for request in &requests {
             if setting("SCRIPT", 0) == 1 {
                 println!("{};", request.sql);
@@ -84,6 +132,10 @@ async fn round(mut pair: Pair, seed: u64, is_spread: bool) -> Result<Vec<(String
                     outcomes.push((format!("refused: {without_names}"), request.sql.clone()));
                     pair.roll_back().await?;
                     break;
+                }
+                // A fleet table has no primary key that GROUP BY could go by.
+                Verdict::Different { ours, .. } if layout == Layout::Fleet && ours.state == "42803" => {
+                    outcomes.push(("refused: a column that is not grouped".into(), request.sql.clone()))
                 }
                 Verdict::Different { ours, real } => {
                     let kind = kind_of_difference(seed, request, &ours, &real);
@@ -108,23 +160,28 @@ fn is_write(request: &Request) -> bool {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn generated_statements_get_postgres_answers() -> Result<()> {
-    compare(Servers::start().await?, 64, false).await
+    compare(Servers::start().await?, 64, Layout::OneDatabase).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn generated_statements_over_three_databases_get_postgres_answers() -> Result<()> {
-    compare(Servers::start().await?, 32, true).await
+    compare(Servers::start().await?, 32, Layout::ThreeDatabases).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn generated_queries_of_fleet_tables_get_postgres_answers() -> Result<()> {
+    compare(Servers::start().await?, 16, Layout::Fleet).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn generated_statements_on_heaps_get_postgres_answers() -> Result<()> {
-    compare(Servers::with_only_heaps().await?, 32, false).await
+    compare(Servers::with_only_heaps().await?, 32, Layout::OneDatabase).await
 }
 
-async fn compare(servers: Servers, rounds: u64, is_spread: bool) -> Result<()> {
+async fn compare(servers: Servers, rounds: u64, layout: Layout) -> Result<()> {
     let first = setting("SEED", 0);
     let rounds = stream::iter(first..first + setting("ROUNDS", rounds))
-        .map(|seed| servers.undisturbed(seed, async move |pair| round(pair, seed, is_spread).await));
+        .map(|seed| servers.undisturbed(seed, async move |pair| round(pair, seed, layout).await));
     let mut tally = Tally::new();
     for (kind, example) in rounds.buffer_unordered(32).try_concat().await? {
         tally.entry(kind).or_default().push(example);

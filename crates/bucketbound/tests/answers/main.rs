@@ -8,6 +8,7 @@ mod common;
 mod cursors;
 mod defined;
 mod effects;
+mod fleet;
 mod generated;
 mod generator;
 mod keywords;

@@ -252,3 +252,27 @@ async fn a_restored_definition_means_what_its_original_did() {
         assert_same(&send(server, "restored", probes).await, &expected);
     }
 }
+
+#[tokio::test]
+async fn a_fleet_table_survives_a_dump() {
+    let both = Both::start().await;
+    let ours = &both.ours;
+    let psql = async |database: &str, sql: &str| {
+        ours.output(ours.client("psql").args(["-At", "--command", sql, database])).await
+    };
+    psql("shop", "CREATE TABLE t AS SELECT 7 AS a").await;
+    run(ours.client("createdb").arg("reports")).await;
+    psql(
+        "reports",
+        "IMPORT FOREIGN SCHEMA public FROM SERVER fleet INTO public OPTIONS (databases 'sho*', like 'shop')",
+    )
+    .await;
+    psql("reports", "COMMENT ON FOREIGN TABLE t IS 'All shops'; COMMENT ON COLUMN t.a IS 'Cents'").await;
+    assert!(psql("reports", "\\det+").await.contains("databases 'sho*'"));
+    assert!(psql("reports", "\\d t").await.contains("database|name"));
+    let dump = ours.dump("reports", &[]).await;
+    both.real.restore("again", dump.clone(), true).await;
+    ours.restore("again", dump, true).await;
+    assert_same(&ours.contents("reports").await, &ours.contents("again").await);
+    assert_eq!(psql("again", "TABLE t").await.trim(), "shop|7");
+}

@@ -34,6 +34,8 @@ pub struct Asked {
     for_client: bool,
     /// By their hashes.
     templates: Vec<(u64, Wants)>,
+    /// The hash of the last template that was sent without a look-up, and needed one.
+    pub must_look_up: Option<u64>,
     /// The text that is being run, with the number of its statements.
     pub query: Option<(Arc<str>, usize)>,
     /// What the awaited statement has left to do.
@@ -70,7 +72,8 @@ impl<B: Backend> Session<'_, B> {
             self.access.doubt_lenders(database);
         }
         if wants == Wants::LOOK_UP {
-            self.front.paths.note(template, false);
+            self.front.paths.note(database, template, false);
+            self.asked.must_look_up = Some(template);
         } else if !(Wants::OF_STRANGERS | Wants::AUDIT).contains(wants) {
             self.asked.templates.truncate(MOST_TEMPLATES - 1);
             self.asked.templates.insert(0, (template, wants));

@@ -6,10 +6,11 @@
 
 use std::{pin::pin, sync::Arc};
 
+use bytes::Bytes;
 use futures::FutureExt;
 use sql::{
-    Answer, Description, Format, Formats, Leads, Naming, PUBLIC, Piece, Statement,
-    across::{MAX_BROUGHT_BYTES, Part, Place, Split, Spread},
+    Column, Description, Format, Formats, Leads, Naming, PUBLIC, Piece, Statement,
+    across::{Excerpt, MAX_BROUGHT_BYTES, Part, Place, Split, Spread},
     asking::{Wants, hash},
     scan::Query,
 };
@@ -41,16 +42,30 @@ impl<B: Backend> Session<'_, B> {
         (goes_on || query.names.resolve(&self.own, first).is_err()) && query.may_spread()
     }
 
-    pub(super) fn may_fall_through(&self, query: &Query, naming: &Naming) -> bool {
-        naming.leads == Leads::Onward && query.names.unqualified && query.may_spread()
+    /// Where it goes unless it is looked up.
+    fn first_database<'q>(&'q self, query: &'q Query) -> &'q Arc<str> {
+        query
+            .names
+            .qualifier
+            .as_ref()
+            .or(query.names.public.then_some(&self.own))
+            .unwrap_or(self.current_database())
     }
 
     /// False if it can be sent to one database as it is. A transaction that has been launched has been, whatever is known by now.
     pub(super) fn must_look_up(&self, query: &Query, naming: &Naming) -> bool {
+        let (paths, database) = (&self.front.paths, self.first_database(query));
+        let is_open = naming.leads == Leads::Onward && query.names.unqualified
+            || naming.leads != Leads::Nowhere && paths.is_suspect(database);
+        let is_doubted = || {
+            let template = hash(&query.template);
+            self.asked.must_look_up == Some(template) || is_open && !paths.stays_at_home(database, template)
+        };
         self.is_spread(query)
-            || self.may_fall_through(query, naming)
+            || (is_open || self.asked.must_look_up.is_some())
                 && self.launched.is_none()
-                && !self.front.paths.stays_at_home(hash(&query.template))
+                && query.may_spread()
+                && is_doubted()
     }
 
     fn place(&self) -> Place {
@@ -75,8 +90,12 @@ impl<B: Backend> Session<'_, B> {
 
     /// The database of a statement that the session has made, if the role may use it so.
     fn route_to_one(&self, query: &Query) -> Result<Arc<str>> {
+        self.route_rest(query)?.map_or_else(|| fail!(INTERNAL, "a part of a statement names no database"), Ok)
+    }
+
+    fn route_rest(&self, query: &Query) -> Result<Option<Arc<str>>> {
         query.names.resolve(&self.own, self.current_database())?;
-        self.route(query)?.map_or_else(|| fail!(INTERNAL, "a part of a statement names no database"), Ok)
+        self.route(query)
     }
 
     /// With `is_checked`, the caller will run the checks, so the answers need not wait for the bucket.
@@ -99,15 +118,28 @@ impl<B: Backend> Session<'_, B> {
             if headers.len() != asked.names.len() {
                 fail!(INTERNAL, "a database's owner left a look-up unanswered");
             }
+            if headers.iter().flatten().any(|header| header.fleet.is_some()) {
+                self.front.paths.suspect(&asked.database);
+            }
             spread.hear(&asked, &headers);
             routed.statement.expect_headers(&headers);
             checks.push((routed, headers.iter().any(Option::is_some)));
         }
+        if spread.has_fleet_table() {
+            self.check_may_read_fleet()?;
+        }
         if !self.is_spread(query) {
+            let (template, database) = (hash(&query.template), self.first_database(query).clone());
+            let stays = spread.is_all_in(&database) && !spread.has_fleet_table();
             if !spread.lacks_table() {
-                self.front.paths.note(hash(&query.template), spread.is_at_home());
+                self.front.paths.note(&database, template, stays);
             }
-            if spread.is_at_home() {
+            // If that is no news, only its database can say what is wrong.
+            if stays
+                || spread.lacks_table()
+                    && !spread.has_fleet_table()
+                    && self.naming(query).leads != Leads::Onward
+            {
                 return Ok(Found { split: None, checks: Vec::new() });
             }
         }
@@ -126,12 +158,12 @@ impl<B: Backend> Session<'_, B> {
     /// Makes the client's statement its rest. A part that has no answer yet brings no rows.
     fn as_rest(
         &mut self,
-        Split { parts, rest }: &Split,
+        Split { parts, rest, .. }: &Split,
         mut statement: Statement,
-        answers: &[Answer],
+        brought: &[Bytes],
     ) -> Statement {
         for (at, part) in parts.iter().enumerate() {
-            statement.arguments.push_brought(&part.header, answers.get(at));
+            statement.arguments.push_brought(&part.header, brought.get(at).map_or(&[], |it| it));
         }
         statement.arguments.append(&rest.literals);
         (statement.template, statement.naming) = (rest.template.clone(), self.naming(rest));
@@ -143,17 +175,23 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// Also returns the database whose types the description has.
-    pub(super) async fn describe_across(
+    pub(super) async fn describe_query(
         &mut self,
         database: Option<Arc<str>>,
         mut statement: Statement,
         query: &Query,
     ) -> Result<(Option<Arc<str>>, Description)> {
+        if !self.must_look_up(query, &statement.naming) {
+            match self.describe_statement(database.clone(), statement.clone()).await {
+                Err(error) if error.question().is_some_and(|it| it.wants == Wants::LOOK_UP) => {}
+                described => return Ok((database, described?)),
+            }
+        }
         statement.sender.may_be_asked -= Wants::LOOK_UP;
         let Some(split) = self.find_tables(query, &statement, false).await?.split.transpose()? else {
             return Ok((database.clone(), self.describe_statement(database, statement).await?));
         };
-        let (home, rest) = (Some(self.route_to_one(&split.rest)?), self.as_rest(&split, statement, &[]));
+        let (home, rest) = (self.route_rest(&split.rest)?, self.as_rest(&split, statement, &[]));
         let described = self.describe_statement(home.clone(), rest).await?;
         Ok((
             home,
@@ -169,59 +207,104 @@ impl<B: Backend> Session<'_, B> {
         mut reply: Reply,
     ) -> Result<()> {
         statement.sender.may_be_asked -= Wants::LOOK_UP;
+        self.asked.must_look_up.take_if(|it| *it == hash(&query.template));
         if self.pending.changes_schema || self.pending.may_call_stored_code() {
             self.run_pending_in_passing().await?;
         }
-        let Found { split, checks } = self.find_tables(query, &statement, true).await?;
-        let Some(split) = split else {
+        let mut found = self.find_tables(query, &statement, true).await?;
+        if self.as_of().is_none() && matches!(&found.split, Some(Ok(split)) if split.reads_fleet()) {
+            self.fix_moment_for_fleet().await?;
+            statement.read_only = true;
+            found = self.find_tables(query, &statement, true).await?;
+        }
+        let Found { split: Some(split), checks } = found else {
             return self.send_to_one(database, statement, query, reply).boxed().await;
         };
         let read = Vec::from_iter(checks.iter().filter(|it| it.1).map(|it| it.0.database.clone()));
-        // They vouch for an error too.
-        checks.into_iter().try_for_each(|(check, _)| self.defer(check, Reply::Silent))?;
-        let mut split = split?;
-        split.rest.cursor.clone_from(&query.cursor);
-        let home = self.route_to_one(&split.rest)?;
-        let mut answers = Vec::new();
+        // They vouch for an error too. What was said of the past is true already.
+        if self.as_of().is_none() {
+            checks.into_iter().try_for_each(|(check, _)| self.defer(check, Reply::Silent))?;
+        }
+        let (mut split, mut brought) = (split?, Vec::new());
+        self.route_rest(&split.rest)?;
         if !split.parts.is_empty() && !query.only_explains() {
-            if split.parts.iter().any(|part| part.lacks_types(&statement)) {
-                let rest = self.as_rest(&split, statement.clone(), &[]);
-                let routed = self.routed(home.clone(), rest).await?;
-                statement.expected_parameters =
-                    Some(self.describe_soon(routed, true).await?.parameters.into());
-            }
+            split = self.reduce(split, &mut statement).await?;
             if self.as_of().is_none() {
                 self.block.interactive.get_or_insert_with(|| self.backend.begin()).expect_to_read(&read);
             }
-            answers = self.run_parts(&split.parts, &statement).await?;
+            brought = self.run_parts(&split.parts, &statement).await?;
         }
-        let rest = self.as_rest(&split, statement, &answers);
+        split.rest.cursor.clone_from(&query.cursor);
+        let (home, rest) = (self.route_rest(&split.rest)?, self.as_rest(&split, statement, &brought));
         if let Reply::Copy(out) = &mut reply {
             out.note_sent(home.clone(), split.rest.clone());
         }
         // If it went with the COMMIT, the parts would run again at a later moment, and might conflict.
-        let runs_now = !(std::mem::take(&mut answers).is_empty() || rest.may_write());
-        self.send_to_one(Some(home), rest, &split.rest, reply).boxed().await?;
+        let runs_now = !(std::mem::take(&mut brought).is_empty() || rest.may_write());
+        self.send_to_one(home, rest, &split.rest, reply).boxed().await?;
         if runs_now { self.run_pending_in_passing().await } else { Ok(()) }
     }
 
-    async fn run_parts(&mut self, parts: &[Part], whole: &Statement) -> Result<Vec<Answer>> {
-        let (mut answers, mut room) = (Vec::new(), MAX_BROUGHT_BYTES);
-        for part in parts {
-            let database = self.route_to_one(&part.query)?;
-            let mut statement =
-                self.statement(&part.query, part.arguments(whole), Formats::All(Format::Binary));
-            statement.piece = Piece::Part { most_bytes: room as u32 };
-            let routed = self.routed(database, statement).await?;
-            self.defer(routed, Reply::Kept)?;
-            self.run_pending_in_passing().await?;
-            let Some(answer) = self.pending.kept.take() else {
-                fail!(INTERNAL, "a database's owner left a statement unanswered")
+    /// Finds the mistakes of the rest, and holds the statement to its types.
+    async fn try_out(&mut self, split: &Split, statement: &mut Statement) -> Result<()> {
+        let (home, rest) = (self.route_rest(&split.rest)?, self.as_rest(split, statement.clone(), &[]));
+        let described = match home {
+            Some(home) => {
+                let routed = self.routed(home, rest).await?;
+                self.describe_soon(routed, true).await?
+            }
+            None => self.describe_statement(None, rest).await?,
+        };
+        statement.expected_parameters = Some(described.parameters.into());
+        let columns = described.columns.filter(|_| !statement.may_write());
+        statement.expected_columns =
+            statement.expected_columns.or(columns.as_deref().map(Column::fingerprint));
+        Ok(())
+    }
+
+    /// Has the parts work out what they can.
+    async fn reduce(&mut self, split: Split, statement: &mut Statement) -> Result<Split> {
+        let lacks_types = split.lacks_types(statement);
+        if lacks_types {
+            self.try_out(&split, statement).await?;
+        }
+        let (plain, whole) = (split.clone(), statement.clone());
+        let Some(reduced) = self.work_out(move || plain.reduced(&whole)).await? else { return Ok(split) };
+        if !lacks_types {
+            self.try_out(&split, statement).await?;
+        }
+        // The rest may no longer say what they are.
+        let mut typed = sql::Arguments::default();
+        statement.typed_arguments().for_each(|argument| typed.push(argument));
+        statement.arguments = typed;
+        Ok(reduced)
+    }
+
+    async fn run_parts(&mut self, parts: &[Part], whole: &Statement) -> Result<Vec<Bytes>> {
+        let (mut brought, mut room) = (Vec::new(), MAX_BROUGHT_BYTES);
+        for Part { rows, fleet, .. } in parts {
+            let rows = match fleet {
+                Some(fleet) => self.gather((rows, fleet), whole, room).boxed().await?,
+                None => self.run_part(rows, whole, room).await?,
             };
-            room = room.checked_sub(answer.size_in_bytes()).ok_or_else(sql::across::brings_too_much)?;
-            answers.push(*answer);
+            room = room.checked_sub(rows.len()).ok_or_else(sql::across::brings_too_much)?;
+            brought.push(rows);
         }
         self.make_room(MAX_BROUGHT_BYTES - room).await?;
-        Ok(answers)
+        Ok(brought)
+    }
+
+    async fn run_part(&mut self, part: &Excerpt, whole: &Statement, room: usize) -> Result<Bytes> {
+        let database = self.route_to_one(&part.query)?;
+        let mut statement = self.statement(&part.query, part.arguments(whole), Formats::All(Format::Binary));
+        statement.sender.may_be_asked -= Wants::LOOK_UP;
+        statement.piece = Piece::Part { most_bytes: room as u32 };
+        let routed = self.routed(database, statement).await?;
+        self.defer(routed, Reply::Kept)?;
+        self.run_pending_in_passing().await?;
+        match self.pending.kept.take() {
+            Some(answer) => Ok(answer.into_brought()),
+            None => fail!(INTERNAL, "a database's owner left a statement unanswered"),
+        }
     }
 }

@@ -146,6 +146,9 @@ impl<B: Backend> Session<'_, B> {
             }
             Control::Listen(channel) => self.listen(channel).boxed().await.map(|()| "LISTEN")?,
             Control::Unlisten(channel) => self.unlisten(channel.as_deref()).map(|()| "UNLISTEN")?,
+            Control::Import(import) => {
+                self.import_foreign_schema(import).boxed().await.map(|()| "IMPORT FOREIGN SCHEMA")?
+            }
             Control::Nothing(tag) => tag,
             Control::Role { tag, changes, says_schema } => {
                 if *says_schema {

@@ -305,10 +305,7 @@ impl<B: Backend> Session<'_, B> {
         query: &Query,
     ) -> Result<Description> {
         let statement = self.statement_to_describe(prepared, query);
-        let (home, mut described) = match self.must_look_up(query, &statement.naming) {
-            true => self.describe_across(database.clone(), statement, query).boxed().await?,
-            false => (database.clone(), self.describe_statement(database.clone(), statement).await?),
-        };
+        let (home, mut described) = self.describe_query(database.clone(), statement, query).boxed().await?;
         database.iter().for_each(|database| _ = prepared.first_database.set(database.clone()));
         prepared.fix_types(
             described.parameters[..].into(),

@@ -27,6 +27,7 @@ mod effects;
 mod express;
 mod extended;
 mod fairness;
+mod fleet;
 mod gaps;
 mod grantees;
 mod leaving;
@@ -418,10 +419,7 @@ impl<'a, B: Backend> Session<'a, B> {
                 }
                 None if self.owes_locks() => self.run_again_with_locks().boxed().await,
                 None if self.pending.is_empty() => return self.position.next,
-                None => {
-                    self.end_checkpoint();
-                    self.run_pending().await
-                }
+                None => self.run_pending_to_stay_open().await,
             };
             if let Err(error) = handled {
                 if self.launched.is_some() {
@@ -663,10 +661,7 @@ impl<'a, B: Backend> Session<'a, B> {
         }
         (statement.result_formats, statement.is_unaudited) = (formats, true);
         statement.sender.may_be_asked = self.may_be_asked(statement.naming.reached);
-        statement
-            .sender
-            .may_be_asked
-            .set(sql::asking::Wants::LOOK_UP, self.may_fall_through(query, &statement.naming));
+        statement.sender.may_be_asked.set(sql::asking::Wants::LOOK_UP, query.may_spread());
         statement.sender.sends_views = !sql::format13::is_active();
         statement
     }

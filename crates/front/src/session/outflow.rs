@@ -48,8 +48,8 @@ pub struct CopyOut {
 
 impl CopyOut {
     /// For a query that has turned out to run elsewhere, or in another form.
-    pub fn note_sent(&mut self, database: Arc<str>, query: Query) {
-        (self.database, self.query) = (Some(database), query);
+    pub fn note_sent(&mut self, database: Option<Arc<str>>, query: Query) {
+        (self.database, self.query) = (database, query);
     }
 }
 

@@ -13,7 +13,7 @@
 use std::time::Duration;
 
 use host::Instant;
-use values::{Result, SqlError};
+use values::{Result, SqlError, Wants};
 
 use super::{
     Origin, Position, SEND_BYTES, Session,
@@ -114,6 +114,21 @@ impl<B: Backend> Session<'_, B> {
             self.stop_noting_changes();
             self.forget_unused_holds();
         }
+    }
+
+    /// Runs what has come of a transaction that stays open, as one that cannot go back. But if these are its first
+    /// statements, and only read, it still can to [look their tables up](super::bringing).
+    pub(super) async fn run_pending_to_stay_open(&mut self) -> Result<()> {
+        if self.block.interactive.is_some() || self.block.has_written || !self.locks.is_empty() {
+            self.end_checkpoint();
+        }
+        let checkpoint = self.checkpoint.take().map(Box::new);
+        let ran = self.run_pending().await;
+        match ran.as_ref().err().and_then(SqlError::question) {
+            Some(question) if question.wants == Wants::LOOK_UP => self.checkpoint = checkpoint.map(|it| *it),
+            _ => self.statements.end_checkpoint(),
+        }
+        ran
     }
 
     /// Ends it if the next statement can set another.

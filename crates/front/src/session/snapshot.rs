@@ -26,10 +26,15 @@ impl<B: Backend> Session<'_, B> {
                 "Call it first.",
             ));
         }
+        self.share_the_present().await
+    }
+
+    pub(super) async fn share_the_present(&mut self) -> Result<()> {
         let limit = self.time_limit();
         let agreed =
             self.watch.limit(limit, &self.cancel, pin!(self.backend.agree_on_time(&self.cancel))).await?;
         self.block.shared_moment = Some(agreed.unwrap_or_else(|| self.now()));
+        self.block.has_agreed_moment = true;
         self.check_moment().await
     }
 
@@ -65,7 +70,7 @@ impl<B: Backend> Session<'_, B> {
             return error;
         }
         SqlError::unsupported(
-            "a write in a transaction that shares its snapshot",
+            "a write in a transaction that shares its snapshot, or has read a fleet table,",
             "Write in another transaction.",
         )
     }

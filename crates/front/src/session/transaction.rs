@@ -67,6 +67,8 @@ pub struct Block<T> {
     pub reads: Option<Reads>,
     /// The moment that it reads, if it [shares](super::snapshot) that with other transactions.
     pub shared_moment: Option<i64>,
+    /// That was the present when the transaction asked for it.
+    pub has_agreed_moment: bool,
     /// The current statement is one of several in its query.
     pub is_implicit: bool,
     /// How many it has begun.
@@ -128,6 +130,7 @@ impl<T> Default for Block<T> {
             has_snapshot: false,
             reads: None,
             shared_moment: None,
+            has_agreed_moment: false,
             is_implicit: false,
             statements: 0,
             queries: 0,

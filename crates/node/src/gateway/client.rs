@@ -567,6 +567,18 @@ impl Backend for Client {
         Ok(found.map_err(Refusal::into_error)?.iter().map(ShardId::to_string).collect())
     }
 
+    async fn gather(
+        &mut self,
+        gather: sql::across::Gather,
+        terms: front::Terms,
+        is_agreed: bool,
+        cancel: &Cancel,
+    ) -> Result<bytes::Bytes, SqlError> {
+        let moment = super::past::moment_of(&terms).unwrap_or_default();
+        let scan = Arc::new(crate::rpc::fleet::Scan { gather, terms, moment });
+        Box::pin(self.scan(scan, is_agreed, cancel)).await.map_err(Refusal::into_error)
+    }
+
     async fn retention(&mut self, cancel: &Cancel) -> Result<Duration, SqlError> {
         let (incarnation, retention) = (self.node.current(), &self.node.shared.retention);
         let policy = incarnation.timekeeper.consult(retention.recent());

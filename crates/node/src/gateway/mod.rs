@@ -4,7 +4,9 @@
 pub mod census;
 pub mod client;
 mod feed;
+mod fleet;
 mod flight;
+mod groups;
 pub mod interactive;
 mod listener;
 pub mod numbers;

@@ -1,19 +1,17 @@
 //! Asking every group's [owner](crate::txn::changes) for the same window, for the change feed or for a standby.
 
-use std::{collections::BTreeMap, time::Duration};
-
-use front::{Cancel, Commit, PATIENCE};
+use front::{Cancel, Commit};
 use futures::future::join_all;
-use host::TICK;
 use pages::Logged;
 use protocol::{GroupId, IncarnationId, ShardId, Timestamp};
 
+use super::groups::Unheard;
 use crate::{
     incarnation::Incarnation,
     rpc::{
         changes::{Changes, Gathered, GroupsWindow},
         message::{Reply, Request},
-        refusal::{Cause, Refusal},
+        refusal::Refusal,
     },
 };
 
@@ -68,22 +66,8 @@ pub async fn of_groups<T: Item>(
     groups: impl Iterator<Item = GroupId>,
     mut asked: GroupsWindow,
 ) -> Result<(Vec<T>, Timestamp), Refusal> {
-    let mut unheard: Vec<(GroupId, Option<IncarnationId>)> = groups.map(|group| (group, None)).collect();
-    let (mut all, mut pause) = (Vec::<T>::new(), Duration::ZERO);
-    let (mut fewest, mut advanced_at) = (usize::MAX, node.shared.host.now());
-    while !unheard.is_empty() {
-        node.health.check()?;
-        if unheard.len() < fewest {
-            (fewest, advanced_at) = (unheard.len(), node.shared.host.now());
-        } else if node.shared.host.now() - advanced_at > PATIENCE {
-            return Err(Cause::Unreachable.into());
-        }
-        let mut by_owner = BTreeMap::<_, Vec<_>>::new();
-        for (group, holder) in unheard.drain(..) {
-            let (owner, resolve) =
-                holder.map_or_else(|| node.router.first_call(group), |holder| (holder, true));
-            by_owner.entry(owner).or_default().push((group, resolve));
-        }
+    let (mut unheard, mut all) = (Unheard::new(groups), Vec::<T>::new());
+    while let Some(by_owner) = unheard.next_round(node).await? {
         let ask = async |(owner, groups): (IncarnationId, Vec<_>)| {
             let request = T::request(Box::new(GroupsWindow { groups: groups.clone(), ..asked.clone() }));
             let response = node.peers.call_cancellably(owner, request, Some(&Cancel::default())).await;
@@ -104,13 +88,6 @@ pub async fn of_groups<T: Item>(
             unheard.extend(missed);
         }
         all.retain(|item| item.stamp() <= asked.through.0);
-        for &(group, holder) in unheard.iter().filter(|(_, holder)| holder.is_some()) {
-            node.router.set_holder(group, holder);
-        }
-        if !unheard.is_empty() {
-            // The first redirect is no sign of trouble.
-            node.shared.host.sleep(std::mem::replace(&mut pause, TICK)).await;
-        }
     }
     Ok((all, asked.through))
 }

@@ -14,6 +14,7 @@ use values::SqlError;
 
 use super::{
     changes::{Changes, Gathered, GroupsWindow, ShardWindow},
+    fleet::{Scan, Scanned},
     news::{News, Poll},
     place::{LOCK_PATIENCE, Place, Wait},
     plan::{Anchor, Bequest, Claim, Goal, Heat, Packed, Part, Plan, Results, Token},
@@ -309,6 +310,8 @@ pub enum Request {
     Ship(Timestamp, Duration),
     /// An owner's part of that.
     Deltas(Box<GroupsWindow>),
+    /// Read a fleet table in these groups, each with whether to resolve its owner. From format 14.
+    Scan(Arc<Scan>, Vec<(GroupId, bool)>),
 }
 
 impl Request {
@@ -516,6 +519,7 @@ pub enum Reply {
     Role(Role),
     Shipment(Box<Shipment>),
     Deltas(Proven<Box<Gathered<(ShardId, Logged)>>>),
+    Scanned(Proven<Box<Scanned>>),
 }
 
 impl Reply {

@@ -10,6 +10,7 @@ pub mod claims;
 pub mod crowd;
 pub mod deadline;
 mod detour;
+pub mod fleet;
 pub mod format13;
 mod hiccups;
 pub mod incoming;

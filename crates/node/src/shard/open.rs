@@ -12,6 +12,7 @@ use protocol::{
     Timestamp, Version,
 };
 use tokio::sync::{Notify, SetOnce};
+use values::SqlState;
 
 use super::{
     bequests::Bequests,
@@ -203,6 +204,25 @@ impl Shards {
         self.expect_route(id.group(), resolve)?;
         let patience = patience.ok_or(Need::OpenShard)?;
         Box::pin(self.host.timeout(patience, self.await_open(id, creates))).await.ok_or(Cause::Moving)?
+    }
+
+    /// For one who reads all groups, and has found this one listed. It is claimed if need be.
+    pub async fn hold(&self, id: GroupId, resolve: bool, bucket: &Bucket) -> Result<Arc<Group>, Refusal> {
+        tokio::task::consume_budget().await;
+        if let Some(group) = self.groups.get(id).filter(|group| group.is_won.get() == Some(&true)) {
+            return Ok(group);
+        }
+        self.expect_route(id, resolve)?;
+        let bucket = bucket.for_task(Class::Takeover);
+        let held = Box::pin(self.health.within_deadline(self.groups.hold(id, &bucket))).await?;
+        held.map_err(|failure| match failure {
+            NotClaimed::Elsewhere(holder) => Refusal::Elsewhere(holder),
+            NotClaimed::Contended => Cause::Moving.into(),
+            NotClaimed::Absent => {
+                Refusal::failed(SqlState::CORRUPT, format!("group {id} has lost its directory"))
+            }
+            NotClaimed::Unreadable(corrupt) => Refusal::failed(SqlState::CORRUPT, corrupt),
+        })
     }
 
     pub fn count_opening(&self) -> usize {

@@ -252,11 +252,16 @@ impl Shard {
 
     /// Counts one use of the shard, unless we have stopped serving it.
     pub fn serve<T>(&self, now: Instant, read: impl FnOnce(&State) -> T) -> Result<T, Cause> {
+        self.serve_if(Some(now), read)
+    }
+
+    /// Without `used_at`, it counts as no use.
+    pub fn serve_if<T>(&self, used_at: Option<Instant>, read: impl FnOnce(&State) -> T) -> Result<T, Cause> {
         let mut state = self.state.lock();
         if state.tenure != Tenure::Serving || state.awaits_copy {
             return Err(Cause::Moving);
         }
-        state.traffic.count_use(now);
+        used_at.into_iter().for_each(|now| state.traffic.count_use(now));
         Ok(read(&state))
     }
 

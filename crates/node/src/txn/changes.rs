@@ -8,7 +8,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use bucket::{Bucket, Class};
+use bucket::Bucket;
 use front::{Commit, Window};
 use futures::{StreamExt, TryStreamExt, stream};
 use host::{Host, Instant, Map, POLL_EVERY, TICK};
@@ -31,7 +31,6 @@ use crate::{
         refusal::{Cause, Refusal},
     },
     shard::{
-        claims::NotClaimed,
         open::Shards,
         state::{Shard, Tenure},
     },
@@ -246,24 +245,7 @@ impl Feeder {
         gathering: &Mutex<Gathering<T>>,
         is_wanted: &IsWanted<'_>,
     ) -> Result<(), Refusal> {
-        tokio::task::consume_budget().await;
-        let group = match self.shards.groups.get(id).filter(|group| group.is_won.get() == Some(&true)) {
-            Some(group) => group,
-            None => {
-                self.shards.expect_route(id, resolve)?;
-                let bucket = self.bucket.for_task(Class::Takeover);
-                let held =
-                    Box::pin(self.health.within_deadline(self.shards.groups.hold(id, &bucket))).await?;
-                held.map_err(|failure| match failure {
-                    NotClaimed::Elsewhere(holder) => Refusal::Elsewhere(holder),
-                    NotClaimed::Contended => Cause::Moving.into(),
-                    NotClaimed::Absent => {
-                        Refusal::failed(SqlState::CORRUPT, format!("group {id} has lost its directory"))
-                    }
-                    NotClaimed::Unreadable(corrupt) => Refusal::failed(SqlState::CORRUPT, corrupt),
-                })?
-            }
-        };
+        let group = self.shards.hold(id, resolve, &self.bucket).await?;
         let (after, through) = {
             let gathering = gathering.lock();
             (gathering.after, Timestamp(gathering.through))

@@ -15,6 +15,7 @@ pub mod changes;
 pub mod coordinator;
 pub mod copy;
 pub mod feed_room;
+pub mod fleet;
 pub mod holds;
 pub mod joint_snapshot;
 pub mod lending;

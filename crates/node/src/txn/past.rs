@@ -50,6 +50,12 @@ pub struct Recalled {
     _reservation: Option<Reservation>,
 }
 
+impl From<Image> for Recalled {
+    fn from(image: Image) -> Self {
+        Self { image, _reservation: None }
+    }
+}
+
 struct Kept {
     of: (ShardId, Epoch, Timestamp),
     recalled: Arc<Recalled>,
@@ -98,9 +104,18 @@ impl Past {
 
     /// The four steps. Also returns the moment's version, or if that is no longer in memory a later one.
     pub async fn fix(&self, shard: &Shard, moment: Timestamp) -> Result<(Proof, Tip<Image>), Refusal> {
+        self.fix_if(shard, moment, true).await
+    }
+
+    async fn fix_if(
+        &self,
+        shard: &Shard,
+        moment: Timestamp,
+        is_use: bool,
+    ) -> Result<(Proof, Tip<Image>), Refusal> {
         self.shared.clock.observe(moment);
         shard.stamped_through(moment).await;
-        let version = shard.serve(self.host.now(), |state| state.history.as_of(moment))?;
+        let version = shard.serve_if(is_use.then(|| self.host.now()), |state| state.history.as_of(moment))?;
         let proof = self.prover.settle(version.read_as_of(&self.log, moment), false).await?;
         Ok((proof, version))
     }
@@ -149,10 +164,24 @@ impl Past {
     ) -> Result<(Proof, Arc<Recalled>), Refusal> {
         let (proof, version) = self.fix(shard, moment).await?;
         if version.stamp <= moment {
-            return Ok((proof, Arc::new(Recalled { image: version.state, _reservation: None })));
+            return Ok((proof, Arc::new(version.state.into())));
         }
         drop(version);
         Ok((proof, self.rebuild(shard, moment, tenant).await?.map_err(|error| effort.lose(error))?))
+    }
+
+    /// The same for a reader of all shards, which must keep none from closing. It has a proof of its own.
+    pub async fn glance(
+        &self,
+        shard: &Shard,
+        moment: Timestamp,
+        tenant: &str,
+    ) -> Result<Result<Arc<Recalled>, PageError>, Refusal> {
+        match self.fix_if(shard, moment, false).await? {
+            (_, version) if version.stamp <= moment => return Ok(Ok(Arc::new(version.state.into()))),
+            later => drop(later),
+        }
+        Box::pin(self.rebuild(shard, moment, tenant)).await
     }
 
     async fn attempt(

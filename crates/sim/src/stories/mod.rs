@@ -104,6 +104,8 @@ pub static STORIES: &[Story] = &stories![
     aborts::storm_of_aborts in aborts::prepare,
     audits::storm_of_audits in audits::prepare,
     joins::storm_of_joins in |_| {},
+    joins::storm_of_sums in joins::prepare_for_sums,
+    joins::a_sum_opens_only_the_databases_that_have_changed_since in joins::prepare_to_close,
     joins::a_table_appears_before_a_statement_that_passed_it_over in |_| {},
     past::storm_of_the_past in |_| {},
     past::storm_of_past_databases in |_| {},

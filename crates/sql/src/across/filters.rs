@@ -135,15 +135,20 @@ fn using(constraint: &JoinConstraint) -> impl Iterator<Item = String> {
     names.iter().filter_map(|name| syntax::local(name).ok())
 }
 
-/// Whether nothing can tell a value of one from an equal value of the other.
-fn are_alike(one: &Attribute, other: &Attribute) -> bool {
+/// Whether nothing can tell two equal values of this type apart.
+pub fn is_told_by_equality(ty: Type) -> bool {
     use Type::*;
+    matches!(
+        ty,
+        Bool | Int2 | Int4 | Int8 | Text | Varchar | Name | Bytea | Uuid | Date | Timestamp | Timestamptz
+    )
+}
+
+/// The same for a value of one and a value of the other.
+fn are_alike(one: &Attribute, other: &Attribute) -> bool {
     (one.oid, &one.collation) == (other.oid, &other.collation)
         && one.oid.is_some()
-        && matches!(
-            one.ty(),
-            Bool | Int2 | Int4 | Int8 | Text | Varchar | Name | Bytea | Uuid | Date | Timestamp | Timestamptz
-        )
+        && is_told_by_equality(one.ty())
 }
 
 pub fn column_in(expr: &Expr) -> Option<&[Ident]> {

@@ -7,6 +7,7 @@
 use serde::{Deserialize, Serialize};
 use values::{Result, Type, Typmod, Wants};
 
+use super::fleet::Fleet;
 use crate::{
     Answer, Argument, Arguments, Command, Description, Effect, Object, Source, Statement,
     catalog::{Catalog, Id, Name, Relation},
@@ -20,11 +21,13 @@ const TEMPLATE: &str = "-- look up";
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
     pub schema: String,
+    pub name: String,
     pub columns: Vec<Attribute>,
     /// The columns of its primary key.
     pub key: Vec<String>,
     /// Its database has operators of its own, so a condition may mean something else there.
     pub has_own_operators: bool,
+    pub fleet: Option<Fleet>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +45,7 @@ impl Attribute {
         Self { name: name.into(), oid: Some(ty.oid()), modifier: -1, not_null: false, collation: None }
     }
 
-    fn of(column: &catalog::Column) -> Self {
+    pub(crate) fn of(column: &catalog::Column) -> Self {
         let is_own = matches!(column.ty.element().unwrap_or(column.ty), Type::Enum(_) | Type::Composite(_))
             || Alias::of(column.declared()).is_some();
         Self {
@@ -86,6 +89,8 @@ impl Header {
         };
         Self {
             schema: catalog.schema_name(relation.schema()).unwrap_or_default().into(),
+            name: relation.name().into(),
+            fleet: if let Relation::View(view) = relation { Fleet::of(view) } else { None },
             columns,
             key: key.into_iter().flatten().map(|at| all[at].name.clone()).collect(),
             has_own_operators: catalog.defined.iter().any(|it| it.kind() == Object::Operator),
@@ -114,6 +119,11 @@ impl Statement {
         }
     }
 
+    /// Turns it into a look-up of all the tables in a schema, apart from partitions.
+    pub fn look_up_tables(&mut self, schema: &str) {
+        self.look_up(&[Name { schema: Some(schema.into()), name: String::new() }]);
+    }
+
     /// Makes a run of a look-up fail unless it finds these.
     pub fn expect_headers(&mut self, headers: &[Option<Header>]) {
         self.expected_columns = Some(digest(headers));
@@ -127,6 +137,18 @@ impl Statement {
 fn find(statement: &Statement, catalog: &Catalog, path: &[Id]) -> Vec<Option<Header>> {
     let text = |argument: Argument| argument.bytes.map(|bytes| String::from_utf8_lossy(bytes).into_owned());
     let parts = Vec::from_iter(statement.arguments.iter().map(text));
+    if let [Some(schema), Some(name)] = &parts[..]
+        && name.is_empty()
+    {
+        let is_listed =
+            |it: &&catalog::Table| catalog.schema_name(it.schema) == Some(schema) && it.parent().is_none();
+        return catalog
+            .tables
+            .iter()
+            .filter(is_listed)
+            .map(|it| Some(Header::of(Relation::Table(it), catalog)))
+            .collect();
+    }
     let header = |[schema, name]: &[Option<String>; 2]| {
         let name = Name { schema: schema.clone(), name: name.clone()? };
         catalog.find(&name, path).map(|relation| Header::of(relation, catalog))

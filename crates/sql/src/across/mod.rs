@@ -17,17 +17,25 @@
 //! | `header` | Asks a database what its tables look like, and holds the transaction to the answer |
 //! | `split` | Finds each table's database and the home, and writes the parts and the rest |
 //! | `columns`, `filters` | Say which columns and which rows a part must bring |
+//! | `reduce` | Moves aggregates and limits into a part |
+//! | `part` | Writes a part down |
+//! | `fleet` | Makes one table of many databases' |
 //! | `rows` | Packs those rows, and unpacks them at home |
 
 mod columns;
 mod filters;
+pub(crate) mod fleet;
 pub(crate) mod header;
+mod part;
+mod reduce;
 pub(crate) mod rows;
 mod split;
 
-pub use header::Header;
+pub use fleet::Gather;
+pub use header::{Attribute, Header};
+pub use part::{Excerpt, OfFleet, Part};
 pub use rows::{MAX_BROUGHT_BYTES, brings_too_much};
-pub use split::{LookUp, Part, Place, Split, Spread};
+pub use split::{LookUp, Place, Split, Spread};
 
 /// How the schemas begin that stand for brought rows. Only the session's own text has them.
 pub(crate) const BROUGHT: &str = "pg_brought_";

@@ -18,15 +18,22 @@ pub fn brings_too_much() -> SqlError {
     let message =
         format!("a statement may bring at most {} MiB from other databases", MAX_BROUGHT_BYTES >> 20);
     SqlError::new(SqlState::LIMIT_EXCEEDED, message)
-        .with_hint("Give each of their tables a condition of its own, or name the largest table first.")
+        .with_hint("Give each of their tables a condition of its own, aggregate it in a subquery, or name the largest table first.")
 }
 
 impl Arguments {
-    /// Without an answer there are no rows, which will do to describe or to explain the rest.
-    pub fn push_brought(&mut self, header: &Header, answer: Option<&Answer>) {
-        for bytes in [&header.encode()[..], answer.map_or(&[][..], |it| &it.rows)] {
+    /// No rows will do to describe or to explain the rest.
+    pub fn push_brought(&mut self, header: &Header, rows: &[u8]) {
+        for bytes in [&header.encode()[..], rows] {
             self.push(Argument { source: Source::Brought, oid: Type::Bytea.oid(), bytes: Some(bytes) });
         }
+    }
+}
+
+impl Answer {
+    /// Of a part.
+    pub fn into_brought(self) -> bytes::Bytes {
+        self.rows
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
-use syntax::lexer::{Kind, Lexer, Token};
+use syntax::lexer::{Lexer, Token};
 use values::{Result, SqlError, fail, quote_identifier as quote};
 
 use super::{
@@ -10,9 +10,11 @@ use super::{
     columns::Words,
     filters::{self, Reading},
     header::Header,
+    part::{Draft, Part},
+    reduce::reduce,
 };
 use crate::{
-    Arguments, PUBLIC, Statement,
+    PUBLIC, Source, Statement,
     catalog::{Name, no_relation},
     naming::is_system_schema,
     parse::{self, Tree},
@@ -105,37 +107,46 @@ pub struct Spread {
     follows_path: bool,
 }
 
-/// A query of one database, whose rows the rest needs.
-pub struct Part {
-    pub query: Query,
-    /// The place among the statement's arguments of each of its own.
-    arguments: Vec<usize>,
-    pub header: Header,
-}
-
+#[derive(Clone)]
 pub struct Split {
     pub parts: Vec<Part>,
-    /// After the statement's arguments it takes those of [`Arguments::push_brought`] for each part, and then its literals.
+    /// After the statement's arguments it takes those of [`Arguments::push_brought`](crate::Arguments::push_brought) for each
+    /// part, and then its literals. It needs no database if all its tables are fleet tables.
     pub rest: Query,
+    drafts: Vec<Draft>,
+    /// Of the rest, before it was scanned.
+    text: String,
+    whole: Spread,
 }
 
-impl Part {
-    /// Whether it needs the type of a parameter that only the whole statement can tell.
-    pub fn lacks_types(&self, statement: &Statement) -> bool {
-        let mut all = statement.typed_arguments().enumerate();
-        all.any(|(at, it)| it.oid == 0 && it.source != crate::Source::Literal && self.arguments.contains(&at))
+impl Split {
+    pub fn reads_fleet(&self) -> bool {
+        self.parts.iter().any(|part| part.fleet.is_some())
     }
 
-    pub fn arguments(&self, statement: &Statement) -> Arguments {
-        let (all, mut own) = (Vec::from_iter(statement.typed_arguments()), Arguments::default());
-        self.arguments.iter().filter_map(|&at| all.get(at)).for_each(|&argument| own.push(argument));
-        own.append(&self.query.literals);
-        own
+    /// Whether a part may need the type of a parameter that only the whole statement can tell.
+    pub fn lacks_types(&self, statement: &Statement) -> bool {
+        !self.parts.is_empty()
+            && statement.typed_arguments().any(|it| it.oid == 0 && it.source != Source::Literal)
+    }
+
+    /// The same with [fewer rows](super::reduce) to bring, if that can be. It may hide this one's mistakes.
+    pub fn reduced(&self, statement: &Statement) -> Result<Option<Self>> {
+        let read = |text: &str| match parse::statement(text)? {
+            Tree::Parsed(tree) => Ok(*tree),
+            _ => syntax::refuse("this statement over several databases"),
+        };
+        let mut tree = read(&self.text)?;
+        let reductions = reduce(&mut tree, (self.whole.arguments, &self.drafts), statement);
+        let text = reductions.iter().any(Option::is_some).then(|| syntax::stored(&tree, read).ok());
+        let Some(text) = text.flatten() else { return Ok(None) };
+        let parts = self.drafts.iter().zip(reductions).map(|(draft, reduction)| draft.part(reduction));
+        self.whole.finish(parts.collect::<Result<_>>()?, Vec::new(), text).map(Some)
     }
 }
 
 /// Puts each text in the place of its range. The ranges do not overlap.
-fn replaced(text: &str, mut changes: Vec<(Range<usize>, String)>) -> String {
+pub(super) fn replaced(text: &str, mut changes: Vec<(Range<usize>, String)>) -> String {
     changes.sort_by_key(|(range, _)| range.start);
     let (mut new, mut copied) = (String::new(), 0);
     for (range, with) in changes {
@@ -145,11 +156,19 @@ fn replaced(text: &str, mut changes: Vec<(Range<usize>, String)>) -> String {
     new + &text[copied..]
 }
 
-fn tokens_of(text: &str) -> Result<Vec<Token>> {
+pub(super) fn tokens_of(text: &str) -> Result<Vec<Token>> {
     let mut tokens = Vec::new();
     Lexer::new(text).next_statement(&mut tokens)?;
     account::spend(tokens.len())?;
     Ok(tokens)
+}
+
+/// Puts back the one database that a template's schemas are in.
+fn with_qualifier(template: &str, database: &str) -> Result<String> {
+    let mentions = scan::mentions(template, &tokens_of(template)?, true)?;
+    let own =
+        mentions.iter().filter(|it| matches!(&it.qualifiers[..], [schema] if !is_system_schema(schema)));
+    Ok(replaced(template, own.map(|it| (it.span.start..it.span.start, quote(database) + ".")).collect()))
 }
 
 impl Spread {
@@ -160,6 +179,10 @@ impl Spread {
             text.to_ascii_lowercase().contains(BROUGHT),
             "a name that begins with pg_brought_",
         )])?;
+        let text = match &query.names.qualifier {
+            Some(database) if query.names.spelt.is_none() => with_qualifier(&text, database)?,
+            _ => text,
+        };
         let tokens = tokens_of(&text)?;
         let mentions = scan::mentions(&text, &tokens, place.sees_schemas)?;
         let is_ours = |it: &Mention| !it.qualifiers.last().is_some_and(|schema| is_system_schema(schema));
@@ -220,9 +243,12 @@ impl Spread {
         }
     }
 
-    /// Whether all its tables are in the database that the session would send it to anyway.
-    pub fn is_at_home(&self) -> bool {
-        self.tables.iter().all(|table| table.found.as_ref().is_some_and(|it| it.0 == self.place.current))
+    pub fn is_all_in(&self, database: &str) -> bool {
+        self.tables.iter().all(|table| table.found.as_ref().is_some_and(|it| *it.0 == *database))
+    }
+
+    pub fn has_fleet_table(&self) -> bool {
+        self.tables.iter().any(|table| table.found.as_ref().is_some_and(|it| it.2.fleet.is_some()))
     }
 
     /// Whether some table was in no database that it was looked for in.
@@ -231,7 +257,7 @@ impl Spread {
     }
 
     /// The database that it writes, or whose functions and types it names, or else that of its first table.
-    fn home(&self, found: &[(&Mention, &Arc<str>, &Name, &Header)]) -> Result<Arc<str>> {
+    fn home(&self, found: &[(&Mention, &Arc<str>, &Name, &Header)]) -> Result<Option<Arc<str>>> {
         let written = found.iter().filter(|it| it.0.role == Role::Target).map(|it| it.1.clone());
         let objects = self.others.iter().filter(|it| it.role == Role::Object);
         let bound = BTreeSet::from_iter(
@@ -245,13 +271,16 @@ impl Spread {
                 "Use one statement for each. A transaction may write any number of databases.",
             ));
         }
-        let on_path = found.iter().find(|it| self.follows_path && *it.1 == self.place.current);
-        bound.into_iter().chain(on_path.or(found.first()).map(|it| it.1.clone())).next().ok_or_else(|| {
-            SqlError::unsupported(
+        let tables = || found.iter().filter(|it| it.3.fleet.is_none()).map(|it| it.1.clone());
+        let on_path =
+            found.iter().find(|it| self.follows_path && *it.1 == self.place.current).map(|it| it.1.clone());
+        match bound.into_iter().chain(on_path).chain(tables()).next() {
+            None if found.is_empty() => Err(SqlError::unsupported(
                 "a statement over the sequences of two databases",
                 "Use one statement for each.",
-            )
-        })
+            )),
+            home => Ok(home),
+        }
     }
 
     pub fn split(&self) -> Result<Split> {
@@ -263,35 +292,47 @@ impl Spread {
             found.push((mention, database, name, header));
         }
         let home = self.home(&found)?;
+        let is_at_home =
+            |database: &Arc<str>, header: &Header| home.as_ref() == Some(database) && header.fleet.is_none();
+        let writes = found.iter().any(|it| it.0.role == Role::Target);
+        syntax::refuse_any(&[(
+            writes && self.has_fleet_table(),
+            "a write in a statement that names a fleet table",
+        )])?;
 
         // A schema elsewhere gets a name of its own, since every merchant has a `public`.
         let schemas = Vec::from_iter(found.iter().map(|it| (it.1.clone(), it.3.schema.clone())));
         let label = |schema: &(Arc<str>, String)| {
             format!("{BROUGHT}schema_{}", schemas.iter().position(|it| it == schema).unwrap_or(schemas.len()))
         };
+        let is_brought = |schema: &(Arc<str>, String), table: &str| {
+            let is_fleet =
+                found.iter().any(|it| *it.1 == schema.0 && it.3.fleet.is_some() && it.0.name == table);
+            is_fleet || home.as_ref() != Some(&schema.0)
+        };
         let elsewhere = |column: &Mention| {
             let schema = self
                 .place
                 .qualified(&column.qualifiers)
-                .filter(|it| column.role == Role::Column && it.0 != home)?;
+                .filter(|it| column.role == Role::Column && is_brought(it, &column.name))?;
             Some((column.span.clone(), label(&schema) + "."))
         };
         let mut changes = Vec::from_iter(self.others.iter().filter_map(elsewhere));
 
-        let readings = if found.iter().all(|it| *it.1 == home) {
+        let readings = if found.iter().all(|it| is_at_home(it.1, it.3)) {
             Vec::new()
         } else {
             self.readings(&found, changes.clone())?
         };
         let is_table = |at: usize| found.iter().any(|it| it.0.tokens.contains(&at));
-        let (words, mut parts) = (Words::of(&self.text, &self.tokens, is_table), Vec::new());
-        let takes_conditions = !found.iter().any(|it| it.3.has_own_operators);
+        let (words, mut drafts) = (Words::of(&self.text, &self.tokens, is_table), Vec::new());
+        let has_own_operators = found.iter().any(|it| it.3.has_own_operators);
         for (at, &(mention, database, name, header)) in found.iter().enumerate() {
-            if *database == home {
-                let has_fallen_through = mention.qualifiers.is_empty() && home != self.place.current;
+            if is_at_home(database, header) {
+                let has_fallen_through = mention.qualifiers.is_empty() && *database != self.place.current;
                 changes.extend(
                     has_fallen_through
-                        .then(|| (mention.span.clone(), self.place.qualifier(&home, Some(PUBLIC)))),
+                        .then(|| (mention.span.clone(), self.place.qualifier(database, Some(PUBLIC)))),
                 );
                 continue;
             }
@@ -299,34 +340,23 @@ impl Spread {
                 return syntax::refuse("another database's table in this place");
             };
             let columns = words.columns(header, alias.as_deref())?;
-            let output = |it: &super::header::Attribute| {
-                quote(&it.name) + if it.oid.is_none() { "::text" } else { "" }
-            };
-            let outputs = Vec::from_iter(columns.iter().map(output)).join(", ");
-            let mut text = format!(
-                "SELECT {outputs} FROM {}{}",
-                if *is_only { "ONLY " } else { "" },
-                self.spelt(database, name)
-            );
-            let spelt = conditions
-                .iter()
-                .filter(|_| takes_conditions)
-                .filter_map(|it| syntax::stored(it, syntax::expression).ok());
-            for (number, condition) in spelt.enumerate() {
-                text += &format!(" {} ({condition})", if number == 0 { "WHERE" } else { "AND" });
-            }
-            changes.push((mention.span.clone(), format!("{BROUGHT}{}.", self.arguments + 2 * parts.len())));
-            parts.push(self.part(&text, Header { schema: label(&schemas[at]), columns, ..header.clone() })?);
+            changes.push((mention.span.clone(), format!("{BROUGHT}{}.", self.arguments + 2 * drafts.len())));
+            drafts.push(Draft {
+                database: database.clone(),
+                table: format!("{}{}", if *is_only { "ONLY " } else { "" }, self.spelt(database, name)),
+                header: Header { schema: label(&schemas[at]), columns, has_own_operators, ..header.clone() },
+                conditions: if has_own_operators { Vec::new() } else { conditions.clone() },
+                sees_schemas: self.place.sees_schemas,
+            });
         }
-        let rest = scan::again(
-            &replaced(&self.text, changes),
-            self.arguments + 2 * parts.len(),
-            self.place.sees_schemas,
-        )?;
-        Ok(Split {
-            parts,
-            rest: self.explaining.into_iter().try_fold(rest, |rest, options| options.of(rest))?,
-        })
+        let parts = drafts.iter().map(|draft| draft.part(None)).collect::<Result<_>>()?;
+        self.finish(parts, drafts, replaced(&self.text, changes))
+    }
+
+    fn finish(&self, parts: Vec<Part>, drafts: Vec<Draft>, text: String) -> Result<Split> {
+        let rest = scan::again(&text, self.arguments + 2 * parts.len(), self.place.sees_schemas)?;
+        let rest = self.explaining.into_iter().try_fold(rest, |rest, options| options.of(rest))?;
+        Ok(Split { parts, rest, drafts, text, whole: self.clone() })
     }
 
     /// `changes` are those to the qualifiers of columns.
@@ -341,16 +371,5 @@ impl Spread {
             return syntax::refuse("this statement over several databases");
         };
         Ok(filters::readings(&statement, &Vec::from_iter(found.iter().map(|it| it.3))))
-    }
-
-    /// Gives it only the arguments that it uses.
-    fn part(&self, text: &str, header: Header) -> Result<Part> {
-        let (mut arguments, mut changes) = (Vec::new(), Vec::new());
-        for token in tokens_of(text)?.iter().filter(|token| token.kind == Kind::Parameter) {
-            arguments.push(token.text(text)[1..].parse::<usize>().unwrap_or(0).wrapping_sub(1));
-            changes.push((token.start..token.end, format!("${}", arguments.len())));
-        }
-        let query = scan::again(&replaced(text, changes), arguments.len(), self.place.sees_schemas)?;
-        Ok(Part { query, arguments, header })
     }
 }

@@ -41,8 +41,9 @@ impl Binder<'_> {
         else {
             return Ok(None);
         };
-        self.bringing.has_rows = true;
         let header = decode_header(self.pin(at, Interest::Value).unwrap_or_default())?;
+        // Those of a fleet table's part are its own database's.
+        self.bringing.has_rows |= header.fleet.is_none();
         let field = |column: crate::catalog::Column| {
             let value = Typed::declared_as(String::new(), column.declared());
             Field::new(
@@ -75,4 +76,11 @@ pub fn set_key(header: &Header, fields: &mut [Field]) {
     let sql = |name: &String| fields.iter().find(|it| it.name == *name).map(|it| it.value.sql.clone());
     let key: Option<std::rc::Rc<[String]>> = header.key.iter().map(sql).collect();
     fields.iter_mut().for_each(|field| field.key = key.clone().filter(|key| !key.is_empty()));
+}
+
+/// Of the outputs of a query that reads nothing but brought rows.
+pub fn types_without_catalog(query: &str, arguments: &crate::Arguments) -> Result<Vec<Type>> {
+    let (catalog, arguments) = (crate::catalog::Catalog::default(), Vec::from_iter(arguments.iter()));
+    let outputs = Binder::new(&catalog, &[], &arguments)?.subquery(&*syntax::query(query)?)?.outputs;
+    Ok(outputs.iter().map(|field| field.value.ty).collect())
 }

@@ -390,6 +390,10 @@ impl Binder<'_> {
             return Ok((self.shelved(&handles, fields, false), None));
         }
         if let Some((header, handles, fields)) = self.brought(written)? {
+            if let Some(fleet) = &header.fleet {
+                let query = syntax::query(&fleet.query(&header.columns, self.catalog)?)?;
+                return Ok((self.subquery_source(&query, Namespace::default(), joining)?, None));
+            }
             if !joining.locks.is_empty() {
                 let hint =
                     "Write FOR UPDATE OF with the tables of one database, and name one of those first.";
@@ -449,6 +453,7 @@ impl Binder<'_> {
                 }
                 Source { sql, kind: Kind::Stored, fields }
             }
+            Relation::View(view) if view.is_fleet() => return Err(crate::across::fleet::misplaced()),
             Relation::View(view) => self.view(view.id, joining)?,
             Relation::Sequence(_) if self.stored.is_some() => {
                 return refuse("reading a sequence in a definition");

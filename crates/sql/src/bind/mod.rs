@@ -69,6 +69,7 @@ use sqlparser::ast;
 use values::{Result, Type, Typmod, Value, Volatility, fail};
 
 pub use barrier::mark as barrier_mark;
+pub use brought::types_without_catalog;
 pub use callee::output_arguments;
 pub use clauses::plain_arguments;
 pub use collation::check_collation;

@@ -143,6 +143,7 @@ impl<'a> Binder<'a> {
         syntax::refuse_any(&[(self.transition_table(&name)?.is_some(), "writing to a transition table")])?;
         let table = match self.find_relation(&name)? {
             None => return Err(no_relation(&name.to_string())),
+            Some(Relation::View(view)) if view.is_fleet() => return refuse("writing to a fleet table"),
             Some(Relation::View(view))
                 if let Some(stand_in) = event.and_then(|event| view.instead_of(event)) =>
             {

@@ -87,13 +87,15 @@ impl Definer<'_> {
     pub(super) fn alter(&mut self, kind: Object, name: &Name, alteration: &Alteration) -> Result<()> {
         let relation = self.relation(name)?;
         // For the sake of old scripts, ALTER TABLE and ALTER INDEX rename anything.
-        if matches!(kind, Object::View | Object::MaterializedView | Object::Sequence)
+        if matches!(kind, Object::View | Object::MaterializedView | Object::Sequence | Object::ForeignTable)
             && !matches!(alteration, Alteration::RenameColumn(..))
         {
             relation.of_kind(kind)?;
         }
         if let Relation::Table(table) = relation {
             self.check_alterable(table, alteration)?;
+        } else if relation.kind() == Object::ForeignTable {
+            self.check_may_define_fleet()?;
         }
         match (alteration, relation) {
             (Alteration::Attach(..) | Alteration::Detach(_), _)

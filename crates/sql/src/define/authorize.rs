@@ -198,6 +198,7 @@ impl Definer<'_> {
             | Definition::CreateTableAs { .. }
             | Definition::CreateMaterialized { .. }
             | Definition::CreateView(_)
+            | Definition::CreateFleet(_)
             | Definition::CreateSequence { .. }
             | Definition::Truncate { .. }
             | Definition::Grant(_) => Ok(()),

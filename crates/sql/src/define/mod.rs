@@ -7,6 +7,7 @@ mod alter;
 mod authorize;
 mod constraint;
 mod drop;
+mod fleet;
 mod function;
 mod grant;
 mod guise;
@@ -209,6 +210,7 @@ impl<'a> Definer<'a> {
             }
             Definition::CreateIndex(index) => self.create_index(index),
             Definition::CreateView(view) => self.create_view(view),
+            Definition::CreateFleet(table) => self.create_fleet(table),
             Definition::CreateSchema { name, owner, if_not_exists } => {
                 self.create_schema(name.as_ref(), owner.as_ref(), *if_not_exists)
             }

@@ -194,7 +194,7 @@ impl Definer<'_> {
                 unowned.push(id);
             }
             let kind = match object {
-                Object::Table | Object::View | Object::MaterializedView => Kind::Table,
+                Object::Table | Object::View | Object::MaterializedView | Object::ForeignTable => Kind::Table,
                 Object::Function | Object::Procedure | Object::Aggregate => Kind::Function,
                 Object::Sequence => Kind::Sequence,
                 Object::Schema => Kind::Schema,

@@ -50,6 +50,7 @@ pub enum Definition {
     Publications(Vec<String>, PublicationChange),
     CreateIndex(NewIndex),
     CreateView(NewView),
+    CreateFleet(NewFleet),
     /// Without a name, it is called after its owner.
     CreateSchema {
         name: Option<String>,
@@ -127,6 +128,7 @@ impl Definition {
             Self::Publications(..) => Command::Alter(Object::Publication),
             Self::CreateIndex(_) => Command::Create(Object::Index),
             Self::CreateView(_) => Command::Create(Object::View),
+            Self::CreateFleet(_) => Command::Create(Object::ForeignTable),
             Self::CreateSchema { .. } => Command::Create(Object::Schema),
             Self::DropSchemas { .. } => Command::Drop(Object::Schema),
             Self::RenameSchema(..) | Self::SetSchemaOwner(..) => Command::Alter(Object::Schema),
@@ -206,6 +208,13 @@ impl Like {
 }
 
 /// A column without its constraints, which are listed as if they had been written for the table.
+pub struct NewFleet {
+    pub name: Name,
+    pub if_not_exists: bool,
+    pub columns: Vec<(String, DataType)>,
+    pub options: Vec<(String, String)>,
+}
+
 pub struct ColumnDefinition {
     pub name: String,
     pub data_type: DataType,

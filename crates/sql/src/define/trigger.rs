@@ -25,7 +25,7 @@ impl Definer<'_> {
         let id = match (self.find(table), change) {
             (None, TriggerChange::Drop { if_exists: true }) => return self.check_absent(table),
             (Some(Relation::Table(found)), _) if found.query.is_none() => found.id,
-            (Some(Relation::View(view)), _) => {
+            (Some(Relation::View(view)), _) if !view.is_fleet() => {
                 let id = view.id;
                 for view in self.catalog.views.iter_mut().filter(|view| view.id == id) {
                     view.stand_in.get_or_insert_default();

@@ -76,7 +76,7 @@ impl Definer<'_> {
         let schema = self.home(name)?;
         let (name, parameters) = (name.name.clone(), parameters::checked(Holder::View, parameters)?);
         let id = match self.catalog.find_in(schema, &name).filter(|_| *or_replace) {
-            Some(Relation::View(old)) => {
+            Some(Relation::View(old)) if !old.is_fleet() => {
                 self.check_owns(old.id)?;
                 let kept = |(old, new): (&Column, &Column)| {
                     (&old.name, old.ty, old.typmod) == (&new.name, new.ty, new.typmod)

@@ -65,8 +65,10 @@ impl Uses {
             relation.columns().iter().any(|it| !it.dropped && self.is(it.declared()))
         };
         catalog.relations().any(|it| {
-            matches!(it.kind(), Object::Table | Object::View | Object::MaterializedView)
-                && counts(it.id())
+            matches!(
+                it.kind(),
+                Object::Table | Object::View | Object::MaterializedView | Object::ForeignTable
+            ) && counts(it.id())
                 && in_relation(it)
         }) || catalog.triggered().chain(&catalog.tables).any(|it| counts(it.id) && self.in_table(it))
             || catalog.queries().any(|it| counts(it.id) && in_query(it))

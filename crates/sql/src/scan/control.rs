@@ -54,6 +54,7 @@ pub enum Control {
         name: Option<String>,
         values: Vec<String>,
     },
+    Import(Box<super::Import>),
     DiscardAll,
     DiscardSequences,
     DiscardTemporary,
@@ -167,6 +168,10 @@ pub fn parse(cursor: &mut Cursor, sees_schemas: bool) -> Result<Option<Control>>
         prepare::execute(cursor, None)?
     } else if cursor.eat("alter system") {
         alter_system(cursor)?
+    } else if cursor.eat("import foreign schema") {
+        Control::Import(super::Import::parse(cursor)?.into())
+    } else if let Some(tag) = super::import::changes_nothing(cursor) {
+        Control::Nothing(tag)
     } else if cursor.eat("checkpoint") {
         Control::Nothing("CHECKPOINT")
     } else if let Some(tag) = role::changes_nothing(cursor, sees_schemas) {

@@ -214,6 +214,9 @@ fn admit(context: &mut Context, plan: &Plan) -> Result<()> {
 
 fn redefine(runner: Runner, schema: &Schema, plan: &Plan) -> Result<Answer> {
     let connection = runner.connection;
+    // A merchant's trigger runs with the rights of whoever sets it off.
+    let is_fleet = plan.command == crate::Command::Create(crate::Object::ForeignTable);
+    crate::syntax::refuse_any(&[(is_fleet, "CREATE FOREIGN TABLE in stored code")])?;
     connection.begin_defining()?;
     connection.context().running().has_defined = true;
     connection.context().counters.note_definition();

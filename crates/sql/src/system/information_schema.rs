@@ -34,6 +34,7 @@ pub const TABLES: &[Table] = &[
                 let kind = match relation {
                     _ if context.catalog.is_temporary(relation.schema()) => "LOCAL TEMPORARY",
                     Relation::Table(_) => "BASE TABLE",
+                    Relation::View(view) if view.is_fleet() => "FOREIGN",
                     _ => "VIEW",
                 };
                 of_table(
@@ -69,7 +70,7 @@ pub const TABLES: &[Table] = &[
                 .catalog
                 .views
                 .iter()
-                .filter(|it| context.may_use(Relation::View(it)))
+                .filter(|it| !it.is_fleet() && context.may_use(Relation::View(it)))
                 .map(of)
                 .chain(system_relations(context, true))
                 .collect()

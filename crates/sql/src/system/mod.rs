@@ -10,6 +10,7 @@ mod client;
 mod databases;
 mod depend;
 mod describe;
+mod foreign;
 mod functions;
 mod information_schema;
 mod locks;

@@ -340,6 +340,9 @@ fn class(context: &Context, relation: Relation) -> Row {
             let own = row![relkind: "i", relam: index.method.oid(), relnatts: index.keys.len() + index.include.len()];
             (table.unlogged, &index.parameters[..], own)
         }
+        Relation::View(view) if view.is_fleet() => {
+            (false, &[][..], row![relkind: "f", relam: 0, relfilenode: 0, relnatts: view.columns.len()])
+        }
         Relation::View(view) => (
             false,
             &view.parameters[..],

@@ -14,7 +14,7 @@ use crate::{
 /// These would list things that we have none of, or only the system's own. Any other that has no rows of ours is
 /// refused, since its being empty would be a wrong answer.
 const EMPTY: &str = "pg_amop pg_amproc pg_cast pg_conversion \
-    pg_event_trigger pg_foreign_data_wrapper pg_foreign_server pg_foreign_table \
+    pg_event_trigger \
     pg_group pg_largeobject pg_largeobject_metadata pg_opfamily \
     pg_parameter_acl pg_prepared_xacts pg_replication_origin \
     pg_rules pg_seclabel pg_seclabels pg_shdescription pg_shseclabel \
@@ -23,7 +23,7 @@ const EMPTY: &str = "pg_amop pg_amproc pg_cast pg_conversion \
     pg_ts_config pg_ts_config_map pg_ts_dict pg_ts_parser pg_ts_template pg_user_mapping pg_user_mappings \
     administrable_role_authorizations applicable_roles attributes column_options \
     foreign_data_wrapper_options foreign_data_wrappers \
-    foreign_server_options foreign_servers foreign_table_options foreign_tables transforms \
+    foreign_server_options foreign_servers foreign_table_options transforms \
     user_mapping_options user_mappings";
 
 pub struct SystemTable {
@@ -131,6 +131,7 @@ pub static ALL: account::Lazy<Vec<SystemTable>> = account::Lazy::new(|| {
             session::TABLES,
             information_schema::TABLES,
             &[super::databases::SETTINGS],
+            super::foreign::TABLES,
         ]
         .into_iter()
         .flatten()

@@ -61,7 +61,7 @@ pub const TABLES: &[Table] = &[
             let of = |view: &catalog::View| row![schemaname: context.schema(view.schema), viewname: &view.name, viewowner: context.owner(view.id), definition: view.id.to_string()];
             let system =
                 all_of_kind(true).map(|it| row![schemaname: context.schema(it.schema), viewname: it.name]);
-            context.catalog.views.iter().map(of).chain(system).collect()
+            context.catalog.views.iter().filter(|view| !view.is_fleet()).map(of).chain(system).collect()
         },
     },
     Table {

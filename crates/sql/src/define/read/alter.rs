@@ -42,8 +42,10 @@ impl Reader<'_, '_> {
             Alteration::Rename(self.name()?)
         } else if kind == Object::Table && self.eat("rename constraint") {
             self.old_and_new(Alteration::RenameConstraint)?
-        } else if matches!(kind, Object::Table | Object::View | Object::MaterializedView)
-            && self.eat_any("rename column, rename").is_some()
+        } else if matches!(
+            kind,
+            Object::Table | Object::View | Object::MaterializedView | Object::ForeignTable
+        ) && self.eat_any("rename column, rename").is_some()
         {
             self.old_and_new(Alteration::RenameColumn)?
         } else if matches!(kind, Object::View | Object::Index) && (self.sees("set (") || self.sees("reset ("))
@@ -53,7 +55,7 @@ impl Reader<'_, '_> {
         } else if kind == Object::Table {
             Alteration::Table(self.list(Self::operation)?)
         } else {
-            self.refuse_any(&verb, "add, alter, drop, reset, set, validate")?;
+            self.refuse_any(&verb, "add, alter, drop, options, reset, set, validate")?;
             if kind != Object::Sequence || self.at_end() {
                 return Err(self.unexpected());
             }

@@ -36,6 +36,7 @@ impl Reader<'_, '_> {
             (Object::View, _, false, false) => {
                 self.create_view(or_replace, temporary).map(Definition::CreateView)
             }
+            (Object::ForeignTable, false, false, false) if !temporary => self.create_fleet(),
             (Object::Sequence, false, true, false) => refuse("an unlogged sequence"),
             (Object::Sequence, false, false, false) => Ok(Definition::CreateSequence {
                 if_not_exists: self.eat("if not exists"),

@@ -8,6 +8,7 @@
 mod alter;
 mod create;
 mod database;
+mod fleet;
 mod guise;
 mod objects;
 mod partition;
@@ -43,7 +44,7 @@ const OTHER_VERBS: &str = "cluster, import foreign schema, listen, load, \
 /// The kinds of object that we lack.
 const OTHER_OBJECTS: &str = "access method, aggregate, cast, collation, constraint trigger, conversion, \
     database, default conversion, event trigger, foreign data wrapper, \
-    foreign table, group, language, large object, operator class, \
+    group, language, large object, operator class, \
     operator family, operator, procedural language, publication, recursive view, \
     routine, rule, server, statistics, subscription, system, tablespace, text search, transform, \
     trusted, user mapping";
@@ -301,7 +302,17 @@ impl Reader<'_, '_> {
 impl Reader<'_, '_> {
     fn kind(&mut self, verb: &str) -> Result<Object> {
         self.refuse_any(verb, OTHER_OBJECTS)?;
-        let kinds = [Object::Table, Object::Index, Object::View, Object::Sequence, Object::MaterializedView];
+        if crate::format13::is_active() {
+            self.refuse_any(verb, "foreign table")?;
+        }
+        let kinds = [
+            Object::Table,
+            Object::Index,
+            Object::View,
+            Object::Sequence,
+            Object::MaterializedView,
+            Object::ForeignTable,
+        ];
         kinds.into_iter().find(|kind| self.eat(kind.keyword())).ok_or_else(|| self.unexpected())
     }
 

@@ -83,7 +83,11 @@ impl Reader<'_, '_> {
 
     fn granted_on(&mut self) -> Result<GrantedOn> {
         const ALL: [(&str, Kind, &[Object]); 5] = [
-            ("all tables in schema", Kind::Table, &[Object::Table, Object::View, Object::MaterializedView]),
+            (
+                "all tables in schema",
+                Kind::Table,
+                &[Object::Table, Object::View, Object::MaterializedView, Object::ForeignTable],
+            ),
             ("all sequences in schema", Kind::Sequence, &[Object::Sequence]),
             ("all functions in schema", Kind::Function, &[Object::Function]),
             ("all procedures in schema", Kind::Function, &[Object::Procedure]),
