@@ -40,4 +40,4 @@ Nothing outside `pages` looks into a patch, so rights, savepoints, locks, stored
 | The feed | It reads only the header's patch, which has no moves | `the_header_has_no_moves` |
 | Erasure | A move holds no bytes of a row, and the page is the same as before | `--test purge`, `--test erasure` |
 | Damage | Every move is checked against the page's bounds, and the result against its checksum | `a_damaged_patch_or_another_page_gives_the_right_page_or_none` |
-| A rolling upgrade | No move is written before format 14 | `./test upgrade` |
+| A rolling upgrade | No move is written before format 14 | `no_patch_has_moves_before_format_14` |

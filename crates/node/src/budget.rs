@@ -25,7 +25,9 @@ const USUAL_POOL: usize = 192 << 20;
 pub struct Budget {
     /// Pages that the bucket has too.
     pub cache: usize,
-    /// With more dirty pages than this, snapshots are written early. As many may be in snapshots that are being written.
+    /// With more in changes than this, dirty pages shrink to their patches.
+    pub whole: usize,
+    /// With more than this all the same, snapshots are written early. As many may be in snapshots that are being written.
     pub dirty: usize,
     /// With more than this, writers wait.
     pub most_dirty: usize,
@@ -54,6 +56,7 @@ impl Budget {
         let least_pool = USUAL_POOL.min(memory_bytes / 8 * 3);
         Self {
             cache: bytes / 8 * 3,
+            whole: bytes / 8,
             dirty: bytes / 6,
             most_dirty: bytes / 4,
             open_shards: bytes / 6,

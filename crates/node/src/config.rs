@@ -34,6 +34,8 @@ pub struct Tuning {
     /// Or as soon as its bytes in the log, times the seconds that it has waited, come to this. That bounds what
     /// its successor replays.
     pub snapshot_bytes: usize,
+    /// With more bytes of changes in memory than this, dirty pages shrink to their patches. `None` to go by the memory.
+    pub shrink_above: Option<usize>,
     /// How often a node looks whether some of its shards have history to expire.
     pub expire_every: Duration,
     /// How long deleted rows wait for a purge that nobody has asked for. None waits less than twelve snapshots do.
@@ -64,6 +66,7 @@ impl Default for Tuning {
             protocol: protocol::Tuning::default(),
             snapshot_after: Duration::from_secs(150),
             snapshot_bytes: 8 << 20,
+            shrink_above: None,
             expire_every: Duration::from_secs(10),
             clean_up_after: Duration::from_secs(30),
             first_owners: 16,

@@ -282,6 +282,7 @@ impl Incarnation {
         host.duty(self.timekeeper.clone().keep_marking());
         host.duty(self.capture.clone().keep_in_step());
         host.duty(self.snapshotter.clone().keep_snapshots());
+        host.duty(self.snapshotter.clone().keep_shrinking());
         host.duty(Expirer::new(&cx, &self.snapshotter, &self.shards, &self.router, &self.purger).go_round());
         host.duty(UnownedGroups::new(&cx, &self.recovery, &self.shards, &self.snapshotter).keep_claiming());
         host.duty(Closer::new(&cx, &self.snapshotter, &self.shards).keep_closing());

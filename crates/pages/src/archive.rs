@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Expiry, Image, PageError, PageStore, Past, Staging,
+    Expiry, Image, PageError, PageStore, Past, Shrunk, Staging,
     cache::Shelf,
     chain,
     changes::{Changes, Stamp},
@@ -43,6 +43,8 @@ pub struct Archive {
     first_stamp: Option<Stamp>,
     purge_owed: Option<PurgeOwed>,
     purge: Option<Purge>,
+    /// That of the last image that was shrunk.
+    shrunk_through: Generation,
 }
 
 /// All that it takes to open a snapshot.
@@ -150,6 +152,7 @@ impl PageStore {
             first_stamp: None,
             purge_owed: None,
             purge: None,
+            shrunk_through: Generation::default(),
         };
         let Some(newest) = newest else {
             return Ok((archive, Image::empty(), None));
@@ -282,6 +285,19 @@ impl Archive {
         snapshot
     }
 
+    /// Works out which of an image's dirty pages can give way to their patches. The arguments are as for [`Self::publish`],
+    /// and no earlier image may be published afterwards.
+    pub async fn shrink(&mut self, image: &Image, past: Past) -> Option<Shrunk> {
+        assert_eq!(
+            past.newest.as_ref().map(|it| it.name),
+            self.newest(),
+            "the changes follow the last snapshot"
+        );
+        self.shrunk_through = self.shrunk_through.max(image.0.generation);
+        let (image, work) = (image.clone(), past.changes.len() + image.memory_bytes() / 16);
+        self.shelf.store.compute(work, move || Shrunk::of(&image, &past)).await
+    }
+
     /// Uploads what `image` changed, compacting as needed, then its manifest. `image` descends from the last one
     /// published or opened, and need not have been rebased. `past` has the changes from that one to it.
     ///
@@ -298,6 +314,7 @@ impl Archive {
         past: &Past,
         note: Bytes,
     ) -> Result<Published, PageError> {
+        assert!(image.0.generation >= self.shrunk_through, "a snapshot holds all of a patch, or none");
         let previous = self.newest.clone();
         assert_eq!(
             past.newest.as_ref().map(|it| it.name),

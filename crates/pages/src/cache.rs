@@ -8,7 +8,7 @@ use std::{
     collections::hash_map::Entry,
     sync::{
         Arc, Weak,
-        atomic::{AtomicBool, AtomicU64},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -144,6 +144,11 @@ impl Shelf {
 
     pub fn newest(&self) -> Option<Arc<Snapshot>> {
         self.newest.lock().upgrade()
+    }
+
+    /// One that no object has, nor any earlier call has given. Objects stay below half of the range.
+    pub fn unused_number(&self) -> ObjectNumber {
+        ObjectNumber::MAX - self.store.unused_numbers.fetch_add(1, Relaxed)
     }
 
     /// Counts as a use.

@@ -82,8 +82,11 @@ impl Changes {
     }
 
     pub(crate) fn stamps(&self) -> impl Iterator<Item = Stamp> {
-        let blocks = self.blocks.iter().map(|block| &block[..]).chain([&self.open_block[..]]);
-        blocks.flat_map(each).map(|(stamp, _)| stamp)
+        self.iter().map(|(stamp, _)| stamp)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (Stamp, &[u8])> {
+        self.blocks.iter().map(|block| &block[..]).chain([&self.open_block[..]]).flat_map(each)
     }
 
     pub fn packed(&self) -> Bytes {

@@ -16,7 +16,7 @@ use host::Map;
 use crate::{
     delta::Patched,
     image::Generation,
-    page::{Page, PageNumber},
+    page::{PAGE_SIZE, Page, PageNumber},
 };
 
 /// Copying a node touches every child's reference count, which favours narrow nodes.
@@ -27,6 +27,15 @@ const WIDTH: usize = 1 << BITS;
 pub enum Content {
     Whole(Page),
     Patched(Arc<Patched>),
+}
+
+impl Content {
+    fn bytes(&self) -> usize {
+        match self {
+            Content::Whole(_) => PAGE_SIZE,
+            Content::Patched(patched) => patched.memory_bytes,
+        }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -40,6 +49,7 @@ enum Slot {
 #[derive(Default)]
 struct Node {
     len: usize,
+    bytes: usize,
     slots: [Slot; WIDTH],
 }
 
@@ -59,7 +69,7 @@ impl Node {
 impl Clone for Node {
     fn clone(&self) -> Self {
         self.preload_counts();
-        Self { len: self.len, slots: self.slots.clone() }
+        Self { slots: self.slots.clone(), ..*self }
     }
 }
 
@@ -82,6 +92,10 @@ impl Dirty {
         self.0.len()
     }
 
+    pub fn bytes(&self) -> usize {
+        self.0.bytes()
+    }
+
     pub fn get(&self, number: PageNumber) -> Option<&Content> {
         self.find(number).map(|(_, content)| content)
     }
@@ -91,7 +105,7 @@ impl Dirty {
         self.find(number).map(|(written, _)| written)
     }
 
-    fn find(&self, number: PageNumber) -> Option<(Generation, &Content)> {
+    pub fn find(&self, number: PageNumber) -> Option<(Generation, &Content)> {
         let (mut slot, mut path) = (&self.0, number as usize);
         loop {
             match slot {
@@ -104,7 +118,6 @@ impl Dirty {
         }
     }
 
-    /// `generation` is at least that of every page already here.
     pub fn insert(&mut self, generation: Generation, number: PageNumber, content: Content) {
         self.0.insert(0, generation, number, content);
     }
@@ -117,9 +130,9 @@ impl Dirty {
         found
     }
 
-    /// How many of these pages `other` does not share. Takes time in proportion to them.
-    pub fn count_missing_from(&self, other: &Dirty) -> usize {
-        self.0.count_missing_from(&other.0, 0)
+    /// The bytes of those pages that `other` does not share. Takes time in proportion to them.
+    pub fn bytes_missing_from(&self, other: &Dirty) -> usize {
+        self.0.bytes_missing_from(&other.0, 0)
     }
 
     /// Only the pages written after `generation`. Use one `pruned` for one generation.
@@ -137,42 +150,51 @@ impl Slot {
         }
     }
 
-    /// Returns whether the page is new here.
-    fn insert(&mut self, shift: u32, generation: Generation, number: PageNumber, content: Content) -> bool {
-        let way = |number: PageNumber| (number >> shift) as usize % WIDTH;
-        if let Slot::Leaf(_, other, _) = *self
-            && other != number
-        {
-            let mut node = Node { len: 1, slots: Default::default() };
-            node.slots[way(other)] = std::mem::take(self);
-            *self = Slot::Branch(generation, Arc::new(node));
+    fn bytes(&self) -> usize {
+        match self {
+            Slot::Empty => 0,
+            Slot::Leaf(_, _, content) => content.bytes(),
+            Slot::Branch(_, node) => node.bytes,
         }
-        let Slot::Branch(newest, node) = self else {
-            return matches!(std::mem::replace(self, Slot::Leaf(generation, number, content)), Slot::Empty);
-        };
-        *newest = generation;
-        let node = Arc::make_mut(node);
-        let added = node.slots[way(number)].insert(shift + BITS, generation, number, content);
-        node.len += usize::from(added);
-        added
     }
 
-    fn count_missing_from(&self, other: &Slot, shift: u32) -> usize {
+    /// Returns the bytes of what it has replaced, which are zero only if the page is new here.
+    fn insert(&mut self, shift: u32, generation: Generation, number: PageNumber, content: Content) -> usize {
+        let way = |number: PageNumber| (number >> shift) as usize % WIDTH;
+        if let Slot::Leaf(written, other, _) = *self
+            && other != number
+        {
+            let mut node = Node { len: 1, bytes: self.bytes(), slots: Default::default() };
+            node.slots[way(other)] = std::mem::take(self);
+            *self = Slot::Branch(written, Arc::new(node));
+        }
+        let Slot::Branch(newest, node) = self else {
+            return std::mem::replace(self, Slot::Leaf(generation, number, content)).bytes();
+        };
+        *newest = generation.max(*newest);
+        let (node, bytes) = (Arc::make_mut(node), content.bytes());
+        let replaced = node.slots[way(number)].insert(shift + BITS, generation, number, content);
+        node.len += usize::from(replaced == 0);
+        node.bytes = node.bytes + bytes - replaced;
+        replaced
+    }
+
+    fn bytes_missing_from(&self, other: &Slot, shift: u32) -> usize {
         match (self, other) {
             (Slot::Branch(_, ours), Slot::Branch(_, theirs)) if Arc::ptr_eq(ours, theirs) => 0,
             (Slot::Branch(_, ours), Slot::Branch(_, theirs)) => {
                 let pairs = ours.slots.iter().zip(&theirs.slots);
-                pairs.map(|(ours, theirs)| ours.count_missing_from(theirs, shift + BITS)).sum()
+                pairs.map(|(ours, theirs)| ours.bytes_missing_from(theirs, shift + BITS)).sum()
             }
             (Slot::Leaf(_, number, _), Slot::Branch(_, theirs)) => {
-                self.count_missing_from(&theirs.slots[(number >> shift) as usize % WIDTH], shift + BITS)
+                self.bytes_missing_from(&theirs.slots[(number >> shift) as usize % WIDTH], shift + BITS)
             }
-            (Slot::Leaf(written, number, _), Slot::Leaf(then, same, _))
-                if (written, number) == (then, same) =>
+            (Slot::Leaf(written, number, ours), Slot::Leaf(then, same, theirs))
+                if (written, number, ours.bytes()) == (then, same, theirs.bytes()) =>
             {
                 0
             }
-            _ => self.len(),
+            _ => self.bytes(),
         }
     }
 
@@ -194,7 +216,9 @@ impl Slot {
                 let known = pruned.0.get(&address).and_then(|(_, successor)| successor.upgrade());
                 let successor = known.unwrap_or_else(|| {
                     let slots = node.slots.each_ref().map(|slot| slot.after(generation, pruned));
-                    let successor = Arc::new(Node { len: slots.iter().map(Slot::len).sum(), slots });
+                    let (len, bytes) =
+                        (slots.iter().map(Slot::len).sum(), slots.iter().map(Slot::bytes).sum());
+                    let successor = Arc::new(Node { len, bytes, slots });
                     pruned.0.insert(address, (Arc::downgrade(node), Arc::downgrade(&successor)));
                     successor
                 });

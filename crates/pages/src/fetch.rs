@@ -299,8 +299,8 @@ impl Image {
 
     /// The pages `numbers`, which are in order, fetching those that are not in memory.
     pub(crate) async fn read(&self, numbers: &[PageNumber]) -> Result<Vec<Page>, PageError> {
-        // Another thread may resolve a patched page at any moment, so each is looked at once.
-        let own: Vec<_> = numbers.iter().map(|&number| self.0.own(number).cloned()).collect();
+        // The cache may gain or lose a patched page at any moment, so each is looked at once.
+        let own: Vec<_> = numbers.iter().map(|&number| self.0.own_or_cached(number)).collect();
         let wanted: Vec<_> =
             numbers.iter().zip(&own).filter(|(_, own)| own.is_none()).map(|(&number, _)| number).collect();
         let mut stored = Vec::new().into_iter();

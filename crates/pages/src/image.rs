@@ -19,6 +19,7 @@ use bytes::Bytes;
 
 use crate::{
     PageError,
+    cache::{Cached, Key},
     delta::{self, Delta, Difference, Encoder, Patch, Patched},
     dirty::{Content, Dirty, Pruned},
     page::{HEADER_SIZE, Header, PAGE_FOOTPRINT, PAGE_SIZE, Page, PageNumber, ZEROS, number_at},
@@ -112,7 +113,12 @@ impl Image {
         Version { note, ..(*self.0).clone() }.into()
     }
 
-    /// Memory held by changes that its snapshot lacks. O(1).
+    /// The memory that its dirty pages take, some of them as patches. O(1).
+    pub fn memory_bytes(&self) -> usize {
+        self.0.dirty.bytes()
+    }
+
+    /// The size of the pages that differ from its snapshot's. O(1).
     pub fn dirty_bytes(&self) -> usize {
         self.0.dirty.len() * PAGE_SIZE
     }
@@ -124,7 +130,7 @@ impl Image {
 
     /// The memory that keeping this image takes, when a `later` one is kept anyway.
     pub fn bytes_kept_beside(&self, later: &Image) -> usize {
-        self.0.dirty.count_missing_from(&later.0.dirty) * PAGE_FOOTPRINT
+        self.0.dirty.bytes_missing_from(&later.0.dirty) * PAGE_FOOTPRINT / PAGE_SIZE
     }
 
     /// The length of the file without its free pages, which SQLite counts in the header.
@@ -183,6 +189,16 @@ impl Image {
     /// Replays a delta in place. Reads nothing: pages that are not at hand are patched, and
     /// checked, when fetched. After an error the image is as it was.
     pub fn apply(&mut self, delta: &[u8]) -> Result<(), Corrupt> {
+        let mut cursor = Cursor::default();
+        self.apply_on(delta, |version, number| version.at_hand(number, &mut cursor))
+    }
+
+    /// The same, where a page is at hand only if `find` gives it.
+    pub(crate) fn apply_on(
+        &mut self,
+        delta: &[u8],
+        mut find: impl FnMut(&Version, PageNumber) -> Result<Option<Page>, PageError>,
+    ) -> Result<(), Corrupt> {
         if delta.is_empty() {
             return Ok(());
         }
@@ -194,13 +210,13 @@ impl Image {
             return Err(corrupt(format!("it was made for a file of {expected} pages, not {found}")));
         }
         let gained = delta.patches.iter().filter(|patch| patch.number > delta.pages_before).count();
-        let (mut header, mut pages, mut cursor) = (self.0.header, Vec::new(), Cursor::default());
+        let (mut header, mut pages) = (self.0.header, Vec::new());
         let generation = Generation::next();
         for patch in delta.patches {
             if patch.number != delta::HEADER {
                 pages.push((
                     patch.number,
-                    self.0.patched(generation, patch, &mut cursor).ok_or_else(|| misfit(patch.number))?,
+                    self.0.patched(generation, patch, &mut find).ok_or_else(|| misfit(patch.number))?,
                 ));
             } else if !patch.apply(&mut header) {
                 return Err(misfit(1));
@@ -298,10 +314,30 @@ impl Version {
 
     /// A page of the file, if that takes no I/O.
     pub fn at_hand(&self, number: PageNumber, cursor: &mut Cursor) -> Result<Option<Page>, PageError> {
-        if let Some(page) = self.own(number) {
-            return Ok(Some(page.clone()));
+        if spare::pages(&self.header).contains(&number) {
+            return Ok(Some(ZEROS.clone()));
         }
-        self.base().cached(number, cursor).map(|stored| self.on_top_of(number, stored)).transpose()
+        let patched = match self.dirty.get(number) {
+            Some(Content::Whole(page)) => return Ok(Some(page.clone())),
+            Some(Content::Patched(patched)) => patched,
+            None => return Ok(self.base().cached(number, cursor)),
+        };
+        let (base, key) = (self.base(), Key(patched.cached_as, number));
+        if let Some(Cached::Page(page)) = base.shelf.get(key) {
+            return Ok(Some(page));
+        }
+        let Some(stored) = base.cached(number, cursor) else { return Ok(None) };
+        let page = self.on_top_of(number, stored)?;
+        base.shelf.insert_page(key, page.clone());
+        Ok(Some(page))
+    }
+
+    /// A dirty page, if that needs nothing from the snapshot just now.
+    pub fn own_or_cached(&self, number: PageNumber) -> Option<Page> {
+        self.own(number).cloned().or_else(|| match self.dirty.get(number)? {
+            Content::Patched(patched) => self.base().shelf.peek_page(Key(patched.cached_as, number)),
+            Content::Whole(_) => None,
+        })
     }
 
     /// A page that needs nothing from the snapshot.
@@ -311,7 +347,7 @@ impl Version {
         }
         match self.dirty.get(number)? {
             Content::Whole(page) => Some(page),
-            Content::Patched(patched) => patched.resolved(),
+            Content::Patched(_) => None,
         }
     }
 
@@ -329,17 +365,22 @@ impl Version {
     }
 
     /// `None` if the patch does not fit.
-    fn patched(&self, generation: Generation, patch: Patch, cursor: &mut Cursor) -> Option<Content> {
+    fn patched(
+        &self,
+        generation: Generation,
+        patch: Patch,
+        find: impl FnOnce(&Version, PageNumber) -> Result<Option<Page>, PageError>,
+    ) -> Option<Content> {
         if patch.number > self.page_count || patch.replaces_page() {
             return patch.applied_to(&ZEROS).map(Content::Whole);
         }
-        if let Some(old) = self.at_hand(patch.number, cursor).ok()? {
+        if let Some(old) = find(self, patch.number).ok()? {
             return patch.applied_to(&old).map(Content::Whole);
         }
         let earlier = match self.dirty.get(patch.number) {
             Some(Content::Patched(earlier)) => Some(earlier),
             _ => None,
         };
-        Some(Content::Patched(Arc::new(Patched::new(earlier, self.base().generation, generation, patch))))
+        Some(Content::Patched(Arc::new(Patched::new(earlier, self.base(), generation, patch))))
     }
 }

@@ -238,17 +238,7 @@ impl Snapshot {
         {
             return Some(page.clone());
         }
-        if cursor.root.is_none() {
-            cursor.root = self.cached_root();
-        }
-        let root = cursor.root.as_ref()?;
-        let place = root.place(number).or_else(|| {
-            let section = root.section(number)?.number;
-            if cursor.section.as_ref().is_none_or(|(known, _)| *known != section) {
-                cursor.section = Some((section, self.cached_section(section)?));
-            }
-            Place::in_index(&cursor.section.as_ref()?.1, number)
-        })?;
+        let place = self.cached_place(number, cursor)?;
         let key = self.cache_key(number, place);
         cursor.reads = cursor.reads.saturating_add(1);
         let is_scan = cursor.reads > SCAN_PAGES;
@@ -259,11 +249,35 @@ impl Snapshot {
             }
             return Some(page);
         }
-        let page = self.read_at_once(root, place, number)?;
+        let page = self.read_at_once(cursor.root.as_ref()?, place, number)?;
         if !is_scan {
             self.shelf.insert_page(key, page.clone());
         }
         Some(page)
+    }
+
+    fn cached_place(&self, number: PageNumber, cursor: &mut Cursor) -> Option<Place> {
+        if cursor.root.is_none() {
+            cursor.root = self.cached_root();
+        }
+        let root = cursor.root.as_ref()?;
+        root.place(number).or_else(|| {
+            let section = root.section(number)?.number;
+            if cursor.section.as_ref().is_none_or(|(known, _)| *known != section) {
+                cursor.section = Some((section, self.cached_section(section)?));
+            }
+            Place::in_index(&cursor.section.as_ref()?.1, number)
+        })
+    }
+
+    /// Whether the page is known to take no request of its own. The disk then counts it as used.
+    pub fn is_near(&self, number: PageNumber, cursor: &mut Cursor) -> bool {
+        match (self.cached_place(number, cursor), &cursor.root) {
+            (Some(Place::Frame(object, span)), Some(root)) => root
+                .position(object)
+                .is_some_and(|at| self.shelf.store.retain_on_disk(&root.objects[at], span.frame.into())),
+            (place, _) => place == Some(Place::Inline),
+        }
     }
 
     /// Reads a page from the disk on this thread. That takes microseconds, where a miss costs a second run.

@@ -170,6 +170,8 @@ pub struct PageStore {
     pub(crate) copying: Semaphore,
     flights: Mutex<Flights>,
     shelves: AtomicU64,
+    /// How many its shelves have given out.
+    pub(crate) unused_numbers: AtomicU64,
     dissolved_through: AtomicU64,
     totals: Mutex<CacheStats>,
 }
@@ -216,6 +218,7 @@ impl PageStore {
             copying: Semaphore::new(COPIED_OBJECTS),
             flights: Mutex::default(),
             shelves: AtomicU64::new(0),
+            unused_numbers: AtomicU64::new(0),
             dissolved_through: AtomicU64::new(0),
             totals: Mutex::default(),
             host,

@@ -34,6 +34,9 @@ pub struct Tuning {
     pub read_ahead_pages: usize,
     /// The aligned range around a miss that is fetched for a transaction that keeps missing.
     pub neighbourhood_pages: u32,
+    /// Whether a page may [shrink](crate::Shrunk) though the disk lacks its old content. The next snapshot then pays a GET for it,
+    /// so this is only for tests, which have no disk. See `journal/dirty-pages-shrink.md`.
+    pub shrinks_any_page: bool,
 }
 
 impl Default for Tuning {
@@ -53,6 +56,7 @@ impl Default for Tuning {
             wide_pages: 16 << 10,
             read_ahead_pages: 8192,
             neighbourhood_pages: 1024,
+            shrinks_any_page: false,
         }
     }
 }
@@ -75,6 +79,7 @@ impl Tuning {
             wide_pages: 8,
             read_ahead_pages: 8,
             neighbourhood_pages: 4,
+            shrinks_any_page: true,
         }
     }
 }

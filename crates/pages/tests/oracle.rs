@@ -1,6 +1,6 @@
 //! Random lives of one shard, checked against plain SQLite.
 //!
-//! Each life commits, stages, rewinds, forks, publishes, abandons uploads, expires history, and changes owner with
+//! Each life commits, stages, rewinds, forks, shrinks, publishes, abandons uploads, expires history, and changes owner with
 //! the old one still writing, under caches as small as nothing. Whatever happens, every image still
 //! held must answer as SQLite does, and a fresh node must recover the same bytes. So must every moment
 //! from the horizon on, and an earlier one either does or fails.
@@ -242,6 +242,17 @@ impl Life {
         }
     }
 
+    /// Restates only some of the versions.
+    async fn shrink(&mut self) {
+        self.settle().await;
+        let Some(shrunk) = self.owner.archive.shrink(&self.versions[0].image, self.past.clone()).await else {
+            return;
+        };
+        for version in self.versions.iter_mut().filter(|_| self.random.random_bool(0.8)) {
+            version.image = shrunk.restate(&version.image);
+        }
+    }
+
     async fn expire(&mut self) {
         self.horizon = self.log.len().saturating_sub(self.retention);
         self.owner.expire(self.horizon as u64).await;
@@ -339,6 +350,9 @@ async fn live(seed: u64) {
             92..96 => life.check_recovery().await,
             _ => life.change_owner().await,
         }
+        if seed % 192 >= 96 && life.random.random_ratio(1, 3) {
+            life.shrink().await;
+        }
     }
     life.check_recovery().await;
     life.check_nothing_leaks().await;
@@ -347,7 +361,7 @@ async fn live(seed: u64) {
 /// `PAGES_SEEDS=1000..5000` runs others.
 #[test]
 fn every_image_answers_as_sqlite_does_and_recovers_to_the_same_bytes() {
-    let seeds = std::env::var("PAGES_SEEDS").unwrap_or("0..96".into());
+    let seeds = std::env::var("PAGES_SEEDS").unwrap_or("0..192".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let seeds = parking_lot::Mutex::new(first.parse::<u64>().unwrap()..end.parse().unwrap());
     std::thread::scope(|scope| {

@@ -61,7 +61,7 @@ impl Setup {
                 Latency::millis(10, 30),
             ]),
             network_latency: dice.pick(&[micros(200), millis(2), millis(15)]),
-            node: tuning(dice),
+            node: node::Tuning { shrink_above: tiny.then_some(0), ..tuning(dice) },
             pages: if tiny { pages::Tuning::tiny() } else { pages::Tuning::default() },
             cache_bytes: if tiny { dice.pick(&[48 << 10, 128 << 10, 1 << 20]) } else { 1 << 20 },
             disk_bytes: None,

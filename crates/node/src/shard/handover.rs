@@ -212,7 +212,7 @@ impl Handovers {
             }
             waited => waited?,
         }
-        let (began, dirty_bytes) = (self.host.now(), shard.state.lock().dirty_bytes);
+        let (began, dirty_bytes) = (self.host.now(), shard.state.lock().unpublished_bytes());
         if !has_logged(shard) {
             return Ok(());
         } else if let Some(damage) = shard.state.lock().damage.clone() {

@@ -33,6 +33,7 @@ pub mod purge;
 pub mod readers;
 pub mod row_locks;
 pub mod run;
+mod shrinking;
 pub mod snapshots;
 pub mod standby;
 pub mod state;

@@ -1,7 +1,7 @@
 //! When shards get snapshots.
 //!
 //! A snapshot costs a PUT or more, so it is put off: until the shard has much in the log, or has
-//! been waiting for minutes, or the node needs the memory. Unless it does, snapshots also give way on a full link.
+//! been waiting for minutes, or the node needs memory that [shrinking](super::shrinking) has not freed. Unless it does, snapshots also give way on a full link.
 
 use std::{
     collections::BTreeMap,
@@ -61,6 +61,9 @@ pub struct Backlog {
     /// The part of that in shards with a large transaction since their last snapshot.
     loaded_bytes: AtomicUsize,
     changed: Notify,
+    pub(super) shrinks_above: usize,
+    /// Told of each change that leaves it with more than that.
+    pub(super) is_filling: Notify,
 }
 
 impl Backlog {
@@ -72,6 +75,10 @@ impl Backlog {
         self.loaded_bytes.load(Ordering::Relaxed)
     }
 
+    pub(super) fn waiting(&self) -> Vec<Arc<Shard>> {
+        self.due.lock().values().cloned().collect()
+    }
+
     fn schedule(&self, shard: &Arc<Shard>, state: &mut State, at: Instant) {
         if state.snapshot_due.is_none_or(|due| at < due) {
             let mut due = self.due.lock();
@@ -81,12 +88,12 @@ impl Backlog {
         }
     }
 
-    fn account(&self, state: &mut State) {
+    pub(super) fn account(&self, state: &mut State) {
         let dirty_bytes = match state.tenure {
             Tenure::Left => 0,
             // No snapshot will free these, so nobody must wait for one.
             _ if state.damage.is_some() => 0,
-            _ => state.history.tip_state().dirty_bytes() + state.past().memory_bytes(),
+            _ => state.history.tip_state().memory_bytes() + state.past().memory_bytes(),
         };
         let before = std::mem::replace(&mut state.dirty_bytes, dirty_bytes);
         self.dirty_bytes.fetch_add(dirty_bytes.wrapping_sub(before), Ordering::Relaxed);
@@ -102,7 +109,7 @@ impl Backlog {
 /// Publishes our shards' snapshots.
 pub struct Snapshotter {
     shared: Arc<Shared>,
-    host: Host,
+    pub(super) host: Host,
     log: Arc<Log>,
     prover: Arc<Prover>,
     runner: Arc<Runner>,
@@ -115,6 +122,7 @@ pub struct Snapshotter {
 
 impl Snapshotter {
     pub fn new(cx: &Context, prover: &Arc<Prover>, runner: &Arc<Runner>, filer: &Arc<Filer>) -> Arc<Self> {
+        let shrinks_above = cx.shared.config.tuning.shrink_above.unwrap_or(cx.shared.budget.whole);
         Arc::new(Self {
             shared: cx.shared.clone(),
             host: cx.host.clone(),
@@ -122,7 +130,7 @@ impl Snapshotter {
             prover: prover.clone(),
             runner: runner.clone(),
             filer: filer.clone(),
-            backlog: Backlog::default(),
+            backlog: Backlog { shrinks_above, ..Backlog::default() },
             crowded_at: Mutex::default(),
             rest: Rest::default(),
         })
@@ -144,6 +152,9 @@ impl Snapshotter {
     pub fn note_change(&self, shard: &Arc<Shard>, state: &mut State, logged_bytes: usize) {
         let (backlog, tuning) = (&self.backlog, &self.shared.config.tuning);
         backlog.account(state);
+        if backlog.dirty_bytes() > backlog.shrinks_above {
+            backlog.is_filling.notify_one();
+        }
         let now = self.host.now();
         state.logged_bytes += logged_bytes;
         if state.snapshot_due.is_none() {
@@ -153,7 +164,7 @@ impl Snapshotter {
         // least if each shard has one when the product of its bytes and their age reaches the same bound.
         let seconds = (now - state.changed_since).as_secs().max(1) as usize;
         if state.logged_bytes * seconds >= tuning.snapshot_bytes
-            || state.dirty_bytes >= tuning.snapshot_bytes * 4
+            || state.unpublished_bytes() >= self.shared.budget.dirty.min(tuning.snapshot_bytes * 4)
         {
             backlog.schedule(shard, state, now);
         } else if state.is_loaded && state.dirty_bytes >= SMALLEST_LOAD {
@@ -194,7 +205,7 @@ impl Snapshotter {
                 }
             };
             // Its upload is a copy of its dirty pages, so a large one takes several turns.
-            let bytes = shard.state.lock().dirty_bytes;
+            let bytes = shard.state.lock().unpublished_bytes();
             let share = bytes * SNAPSHOTS_AT_ONCE / self.shared.budget.dirty.max(1);
             let more_turns = turns.clone().acquire_many_owned(share.min(SNAPSHOTS_AT_ONCE / 2) as u32).await;
             let this = self.clone();
@@ -235,7 +246,7 @@ impl Snapshotter {
     /// Makes the snapshots of the dirtiest shards due, until the others hold two thirds of the budget. A snapshot costs
     /// a few requests whatever its size, so these free the most memory for them. Returns whether any was needed.
     fn hurry_dirtiest(&self) -> bool {
-        let waiting: Vec<_> = self.backlog.due.lock().values().cloned().collect();
+        let waiting = self.backlog.waiting();
         let mut waiting: Vec<_> =
             waiting.iter().map(|shard| (shard.state.lock().dirty_bytes, shard)).collect();
         waiting.sort_by_key(|(bytes, _)| *bytes);
@@ -398,7 +409,7 @@ impl Snapshotter {
             state.expires.expect_at(Timestamp(past.stamp()));
             state.purge_owed = archive.purge_owed();
             state.history.restate(|image| published.rebase(image));
-            state.published = Some(published);
+            (state.published, state.shrunk, state.shrunk_to_bytes) = (Some(published), None, 0);
             self.backlog.account(&mut state);
             if is_final {
                 (state.covered, state.snapshotted_at) = (Some(through), Some(self.host.now()));

@@ -111,6 +111,10 @@ pub struct State {
     pub damage: Option<Refusal>,
     /// Our newest snapshot, until the next append, whose writer may have begun before it was published.
     pub published: Option<Published>,
+    /// The pages that have last shrunk, for the same reason.
+    pub shrunk: Option<Box<pages::Shrunk>>,
+    /// Its `dirty_bytes` just after that, if that was since its last snapshot.
+    pub shrunk_to_bytes: usize,
 }
 
 /// Tells the databases that have had one name apart.
@@ -128,6 +132,11 @@ impl State {
     pub fn is_stuck_in_log(&self) -> bool {
         self.history.newest().counter > 0
             && (self.damage.is_some() || sql::is_condemned(&self.history.settled().state))
+    }
+
+    /// What its next snapshot has to go through, where a page counts whole even if it has shrunk.
+    pub fn unpublished_bytes(&self) -> usize {
+        self.history.tip_state().dirty_bytes() + self.past.memory_bytes()
     }
 
     pub fn awaits_snapshot_of_drop(&self) -> bool {
@@ -193,6 +202,8 @@ impl Shard {
             snapshotted_at: None,
             damage: None,
             published: None,
+            shrunk: None,
+            shrunk_to_bytes: 0,
         };
         Self {
             id,

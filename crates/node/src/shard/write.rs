@@ -93,6 +93,7 @@ impl Writer {
         let changes_existence = image.is_empty() != base.state.is_empty();
         let drops = !base.state.is_empty() && database_in(&image) != database_in(&base.state);
         let image = state.published.take().map(|snapshot| snapshot.rebase(&image)).unwrap_or(image);
+        let image = state.shrunk.take().map(|shrunk| shrunk.restate(&image)).unwrap_or(image);
         let is_large = self.shared.pages.should_stage(delta.len());
         // A large change that has not been uploaded yet gets a deferred entry, and is uploaded after the lock.
         let (logged, staged) = match &uploaded {
@@ -173,7 +174,7 @@ impl Writer {
     /// that quarter, they get their snapshot first. The caller holds the lock.
     pub async fn await_light_tip(&self, shard: &Arc<Shard>) {
         let (began, most_bytes) = (self.host.now(), self.shared.engine.pool().size_in_bytes() / 8);
-        let is_heavy = || shard.state.lock().history.tip_state().dirty_bytes() > most_bytes;
+        let is_heavy = || shard.state.lock().history.tip_state().memory_bytes() > most_bytes;
         while is_heavy() && self.host.now() - began < SNAPSHOT_PATIENCE {
             self.snapshotter.snapshot_soon(shard);
             self.host.sleep(POLL_EVERY).await;

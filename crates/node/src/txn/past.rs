@@ -259,7 +259,7 @@ impl Past {
                     Ok(image) => image,
                     Err(error) => return Ok(Err(error)),
                 };
-                charge(image.dirty_bytes())?;
+                charge(image.memory_bytes())?;
                 Arc::new(Recalled { image, _reservation: reservation })
             }
         };

@@ -1,18 +1,23 @@
-//! A page of the snapshot that was patched while it was not at hand, as happens in recovery.
+//! A dirty page that is kept as the patches since its snapshot. It was not at hand when they were replayed, or has
+//! [shrunk](crate::Shrunk) since. The page that they give is an entry of the cache.
 //!
 //! Moves must not be made twice, and the image may be rebased on a snapshot that holds the earlier patches. So each patch
 //! keeps the generation that it made, and only those after the snapshot's are applied.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use super::{Patch, checksum, overwrite, take, take_counted};
 use crate::{
     image::Generation,
+    manifest::ObjectNumber,
     page::{Page, copy_of},
+    snapshot::Snapshot,
 };
 
 /// The next patch is copied together with no more than this of the earlier ones.
 const PIECE_BYTES: usize = 512;
+/// What a piece takes beside its patches, with its share of the trie.
+const OVERHEAD_BYTES: usize = 160;
 
 pub struct Patched {
     /// The piece before this one.
@@ -23,7 +28,10 @@ pub struct Patched {
     oldest: Generation,
     /// That of the page after the last patch.
     checksum: u32,
-    resolved: OnceLock<Page>,
+    /// Of all the pieces.
+    pub memory_bytes: usize,
+    /// The cache has the page as if it were in an object of this number.
+    pub cached_as: ObjectNumber,
 }
 
 fn push(patches: &mut Vec<u8>, generation: Generation, ranges: &[u8]) {
@@ -33,12 +41,12 @@ fn push(patches: &mut Vec<u8>, generation: Generation, ranges: &[u8]) {
 }
 
 impl Patched {
-    /// `patch` makes `generation`, in an image whose snapshot has that of `base`.
-    pub fn new(earlier: Option<&Arc<Self>>, base: Generation, generation: Generation, patch: Patch) -> Self {
+    /// `patch` makes `generation`, in an image that stands on `base`.
+    pub fn new(earlier: Option<&Arc<Self>>, base: &Snapshot, generation: Generation, patch: Patch) -> Self {
         let (mut patches, mut oldest, mut linked) = (Vec::new(), generation, None);
         match earlier {
-            Some(earlier) if earlier.oldest <= base => {
-                for (generation, ranges) in earlier.after(base) {
+            Some(earlier) if earlier.oldest <= base.generation => {
+                for (generation, ranges) in earlier.after(base.generation) {
                     oldest = oldest.min(generation);
                     push(&mut patches, generation, ranges);
                 }
@@ -53,8 +61,23 @@ impl Patched {
             None => {}
         }
         push(&mut patches, generation, patch.ranges);
-        let (patches, checksum) = (patches.into(), patch.checksum);
-        Self { earlier: linked, patches, oldest, checksum, resolved: OnceLock::new() }
+        Self {
+            memory_bytes: OVERHEAD_BYTES + patches.len() + linked.as_ref().map_or(0, |it| it.memory_bytes),
+            earlier: linked,
+            patches: patches.into(),
+            oldest,
+            checksum: patch.checksum,
+            cached_as: base.shelf.unused_number(),
+        }
+    }
+
+    /// The same as one patch, which makes `generation`. `None` unless they end in `page`, and take less than half as much.
+    pub fn in_place_of(&self, page: &Page, base: &Snapshot, generation: Generation) -> Option<Self> {
+        if self.memory_bytes >= page.len() / 2 || self.checksum != checksum(&page[..]) {
+            return None;
+        }
+        let (ranges, checksum) = self.joined(base.generation);
+        Some(Self::new(None, base, generation, Patch { number: 0, checksum, ranges: &ranges }))
     }
 
     /// The patches that made later generations than this, in order.
@@ -74,16 +97,12 @@ impl Patched {
         (Vec::from_iter(self.after(since).map(|(_, ranges)| ranges)).concat(), self.checksum)
     }
 
-    pub fn resolved(&self) -> Option<&Page> {
-        self.resolved.get()
-    }
-
     /// `stored` is the page as of `base`. `None` if the patches were made for another.
     pub fn resolve(&self, base: Generation, stored: &Page) -> Option<Page> {
         let mut page = copy_of(&stored[..]);
         let target = Arc::get_mut(&mut page).expect("just made");
         self.after(base).try_for_each(|(_, ranges)| overwrite(target, ranges))?;
-        (checksum(target) == self.checksum).then(|| self.resolved.get_or_init(|| page).clone())
+        (checksum(target) == self.checksum).then_some(page)
     }
 }
 

@@ -97,8 +97,9 @@ pub struct Direct {
     file: File,
     /// Of each read's offset and length.
     unit: usize,
-    /// It is made when first needed, since a process that has one takes longer to exit.
-    context: Mutex<Option<Context>>,
+    /// It is made when first needed, since a process that has one takes longer to exit. Its buffer is kept with it,
+    /// since the allocator would have the kernel map and clear one for each batch.
+    context: Mutex<Option<(Context, Vec<u8>)>>,
 }
 
 impl Direct {
@@ -114,9 +115,10 @@ impl Direct {
     pub fn read(&self, places: &[&Place], found: &mut [Option<Vec<u8>>]) {
         let mut kept = self.context.lock();
         for (places, found) in places.chunks(MOST_AT_ONCE).zip(found.chunks_mut(MOST_AT_ONCE)) {
-            let Some(mut context) = kept.take().or_else(Context::new) else { return };
-            if self.read_batch(&mut context, places, found).is_ok() {
-                *kept = Some(context);
+            let new = || Some((Context::new()?, Vec::new()));
+            let Some((mut context, buffer)) = kept.take().or_else(new) else { return };
+            if let Ok(buffer) = self.read_batch(&mut context, buffer, places, found) {
+                *kept = Some((context, buffer));
             }
         }
     }
@@ -124,13 +126,15 @@ impl Direct {
     fn read_batch(
         &self,
         context: &mut Context,
+        mut buffer: Vec<u8>,
         places: &[&Place],
         found: &mut [Option<Vec<u8>>],
-    ) -> io::Result<()> {
+    ) -> io::Result<Vec<u8>> {
         let lead = |place: &Place| place.offset() as usize % self.unit;
         let length = |place: &Place| (lead(place) + place.stored_bytes()).next_multiple_of(self.unit);
         let room = places.iter().map(|place| length(place)).max().unwrap_or(0).next_multiple_of(BLOCK_BYTES);
-        let mut buffer = ManuallyDrop::new(vec![0_u8; places.len() * room + BLOCK_BYTES]);
+        buffer.resize(buffer.len().max(places.len() * room + BLOCK_BYTES), 0);
+        let mut buffer = ManuallyDrop::new(buffer);
         let base = buffer.as_mut_ptr().expose_provenance();
         let start = |at: usize| base.next_multiple_of(BLOCK_BYTES) - base + at * room;
         let read = |(at, place): (usize, &&Place)| Read {
@@ -151,7 +155,7 @@ impl Direct {
             let read = &buffer[start(at)..][..result.max(0) as usize];
             found[at] = read.get(lead(places[at])..).and_then(|stored| places[at].open(stored));
         }
-        Ok(())
+        Ok(buffer)
     }
 }
 
