@@ -25,9 +25,9 @@ const USUAL_POOL: usize = 192 << 20;
 pub struct Budget {
     /// Pages that the bucket has too.
     pub cache: usize,
-    /// With more in changes than this, dirty pages shrink to their patches.
+    /// With more than this in shards that have changed little, their dirty pages shrink to their patches.
     pub whole: usize,
-    /// With more than this all the same, snapshots are written early. As many may be in snapshots that are being written.
+    /// With more than this in all shards, snapshots are written early. As many may be in snapshots that are being written.
     pub dirty: usize,
     /// With more than this, writers wait.
     pub most_dirty: usize,
@@ -56,7 +56,7 @@ impl Budget {
         let least_pool = USUAL_POOL.min(memory_bytes / 8 * 3);
         Self {
             cache: bytes / 8 * 3,
-            whole: bytes / 8,
+            whole: bytes / 12,
             dirty: bytes / 6,
             most_dirty: bytes / 4,
             open_shards: bytes / 6,

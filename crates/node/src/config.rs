@@ -34,7 +34,7 @@ pub struct Tuning {
     /// Or as soon as its bytes in the log, times the seconds that it has waited, come to this. That bounds what
     /// its successor replays.
     pub snapshot_bytes: usize,
-    /// With more bytes of changes in memory than this, dirty pages shrink to their patches. `None` to go by the memory.
+    /// With more bytes than this in shards that have changed little, their dirty pages shrink to their patches. `None` to go by the memory.
     pub shrink_above: Option<usize>,
     /// How often a node looks whether some of its shards have history to expire.
     pub expire_every: Duration,

@@ -36,7 +36,6 @@ async fn patches_that_a_later_snapshot_holds_are_not_applied_again() {
     // With no cache, no page is at hand to be patched at once.
     let mut successor = world.open(&world.node(0), 2).await.unwrap();
     successor.tip = replayed(&successor, &write(&mut owner, 0..300).await);
-    assert!(successor.memory_bytes() < owner.memory_bytes() / 2);
     let ahead = replayed(&successor, &write(&mut owner, 300..600).await);
     let ahead = successor.snapshot().await.rebase(&ahead);
     let (then, further) = (owner.tip.clone(), replayed(&ahead, &write(&mut owner, 600..900).await));
@@ -87,6 +86,16 @@ async fn settled_pages_shrink_to_their_patches_and_later_writes_stay() {
     let published = owner.archive.publish(&small, &past, Bytes::new()).await.unwrap();
     assert_same(&published.rebase(&tip), &owner).await;
     assert_same(&world.open(&world.node(0), 2).await.unwrap(), &settled).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_holds_only_the_bytes_of_its_patches_though_it_has_read_their_pages() {
+    let world = World::new(1, Tuning::default());
+    let mut owner = world.load(64 << 20, 3000).await;
+    let successor =
+        replayed(&world.open(&world.node(0), 2).await.unwrap().tip, &write(&mut owner, 0..20).await);
+    assert_same(&successor, &owner).await;
+    assert!(successor.memory_bytes() < owner.memory_bytes() / 4, "{}", successor.memory_bytes());
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,4 +1,7 @@
 //! When dirty pages [shrink](pages::Shrunk) to their patches, which spares a snapshot that only memory would ask for.
+//!
+//! A snapshot must read a page that has shrunk once more, and it costs a few requests whatever its size. So only shards with few
+//! dirty pages shrink. The numbers are in `journal/dirty-pages-shrink.md`.
 
 use std::{cmp::Reverse, sync::Arc};
 
@@ -9,7 +12,9 @@ use super::{
     state::{Shard, State, Tenure},
 };
 
-/// A round takes no more shards than this, so that it ends in a few milliseconds if they are small.
+/// A shard that holds this much frees it more cheaply by a snapshot.
+const WORTH_A_SNAPSHOT: usize = 512 << 10;
+/// A round takes no more shards than this, so that it ends in a few milliseconds.
 const MOST_AT_ONCE: usize = 256;
 
 /// What it has added since it last shrank. That replays all since its snapshot, so it waits until it has grown by half.
@@ -22,17 +27,22 @@ impl Snapshotter {
     pub async fn keep_shrinking(self: Arc<Self>) {
         loop {
             self.backlog.is_filling.notified().await;
-            let waiting = self.backlog.waiting().into_iter();
-            let mut gains = Vec::from_iter(waiting.filter_map(|shard| {
-                let gain = likely_gain(&shard.state.lock())?;
-                Some((gain, shard))
-            }));
+            let (mut held_bytes, mut gains) = (0, Vec::new());
+            for shard in self.backlog.waiting() {
+                let state = shard.state.lock();
+                if state.dirty_bytes < WORTH_A_SNAPSHOT {
+                    held_bytes += state.dirty_bytes;
+                    gains.extend(likely_gain(&state).map(|gain| (gain, shard.clone())));
+                }
+            }
             gains.sort_by_key(|(gain, _)| Reverse(*gain));
-            for (_, shard) in gains.into_iter().take(MOST_AT_ONCE) {
-                if self.backlog.dirty_bytes() <= self.backlog.shrinks_above / 4 * 3 {
+            let mut excess = held_bytes.saturating_sub(self.backlog.shrinks_above);
+            for (gain, shard) in gains.into_iter().take(MOST_AT_ONCE) {
+                if excess == 0 {
                     break;
                 }
                 self.shrink(&shard).await;
+                excess = excess.saturating_sub(gain / 2);
             }
             self.host.sleep(TICK).await;
         }
@@ -50,15 +60,14 @@ impl Snapshotter {
             (state.history.settled().state.clone(), state.past().clone())
         };
         let shrunk = archive.shrink(&settled, past).await;
-        // The pages are freed after the lock.
-        let _tip;
         let mut state = shard.state.lock();
-        _tip = state.history.tip_state().clone();
         if let Some(shrunk) = shrunk {
             state.history.restate(|image| shrunk.restate(image));
             state.shrunk = Some(Box::new(shrunk));
         }
         self.backlog.account(&mut state);
-        state.shrunk_to_bytes = state.dirty_bytes;
+        // What had yet to settle can shrink next time.
+        let unsettled = state.history.tip_state().bytes_written_since(&settled);
+        state.shrunk_to_bytes = state.dirty_bytes.saturating_sub(unsettled);
     }
 }

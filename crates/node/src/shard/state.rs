@@ -113,7 +113,7 @@ pub struct State {
     pub published: Option<Published>,
     /// The pages that have last shrunk, for the same reason.
     pub shrunk: Option<Box<pages::Shrunk>>,
-    /// Its `dirty_bytes` just after that, if that was since its last snapshot.
+    /// How much of its `dirty_bytes` that left as small as it can be. Zero after a snapshot.
     pub shrunk_to_bytes: usize,
 }
 
