@@ -44,10 +44,16 @@ fn carrying_gives_way_on_a_narrow_link() {
     forecast("--rate 5000 --seconds 15 --bandwidth 4MB", 250, 250);
 }
 
-/// The test above ends before the first rest does.
+/// It meets the same queue again after each rest.
 #[test]
-#[ignore = "takes minutes, and only some seeds show it"]
-#[should_panic(expected = "in ms at p50/p99/p99.9")]
-fn known_bug_carrying_fills_a_narrow_link_again_after_its_rest() {
+fn carrying_that_resumes_on_a_narrow_link_finds_its_queue_early() {
     forecast("--rate 5000 --seconds 100 --bandwidth 4MB", 250, 250);
+}
+
+/// Here the link is full even while nothing is carried.
+#[test]
+#[ignore = "takes minutes"]
+#[should_panic(expected = "in ms at p50/p99/p99.9")]
+fn known_bug_uploads_crowd_the_log_on_a_link_with_little_to_spare() {
+    forecast("--rate 5000 --seconds 100 --bandwidth 3MB", 250, 250);
 }

@@ -22,6 +22,10 @@ const QUEUE: usize = 3;
 /// A shorter queue shows in that no PUT is quick any more. Half of them should be, so this is one chance in a million.
 const SLOW_IN_A_ROW: u64 = 20;
 const SHORT_QUEUE: Duration = Duration::from_millis(25);
+/// A queue that we build up ourselves lets a PUT slip through now and then for many seconds. So while we resume, it is enough
+/// that this share of about the last so many is slow. Without a queue, it is a half at most.
+const SLOW_SHARE: f64 = 0.72;
+const SLOW_AMONG: f64 = 48.0;
 /// After a rest we carry more bit by bit, over this time, so that the next queue is found while it is short.
 const RESUMING: Duration = Duration::from_secs(60);
 const LONGEST_REST: Duration = Duration::from_secs(300);
@@ -42,6 +46,7 @@ pub(super) struct Carrier {
     /// The least that a PUT takes, and when we last looked. It rises only while we rest, or it would follow our own queue.
     floor: Option<(Duration, Instant)>,
     slow_in_a_row: u64,
+    slow_share: f64,
     rest: Duration,
     rests_until: Instant,
     /// The position after the highest that is stored.
@@ -83,20 +88,22 @@ impl Carrier {
         let rise = |since| if now < self.rests_until { (now - since) / 100 } else { Duration::ZERO };
         let floor = self.floor.map_or(took, |(floor, at)| took.min(floor + rise(at)));
         self.floor = Some((floor, now));
-        self.slow_in_a_row = if took > floor * 3 / 2 + SHORT_QUEUE { self.slow_in_a_row + 1 } else { 0 };
-        if self.slow_in_a_row >= SLOW_IN_A_ROW {
+        let is_slow = took > floor * 3 / 2 + SHORT_QUEUE;
+        self.slow_in_a_row = if is_slow { self.slow_in_a_row + 1 } else { 0 };
+        self.slow_share += (f64::from(is_slow) - self.slow_share) / SLOW_AMONG;
+        let is_resuming = !self.rest.is_zero() && now - self.rests_until < RESUMING;
+        if self.slow_in_a_row >= SLOW_IN_A_ROW || is_resuming && self.slow_share > SLOW_SHARE {
             self.rest(now);
         }
         self.stored_below = self.stored_below.max(position.next());
         self.loads.retain(|&(other, _)| other != position);
     }
 
-    /// We are probably the queue's cause if it is back soon after a rest, or if much of it is what we carry.
+    /// We are probably the queue's cause if it is back soon after a rest.
     fn rest(&mut self, now: Instant) {
         if now >= self.rests_until {
             let is_back = now - self.rests_until < 2 * RESUMING;
-            let least = if self.in_flight() > MOST_IN_FLIGHT / 2 { 4 * LONGEST_WAIT } else { LONGEST_WAIT };
-            self.rest = (4 * self.rest * u32::from(is_back)).clamp(least, LONGEST_REST);
+            self.rest = (4 * self.rest * u32::from(is_back)).clamp(LONGEST_WAIT, LONGEST_REST);
         }
         self.rests_until = now + self.rest;
     }
