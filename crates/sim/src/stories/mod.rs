@@ -31,6 +31,7 @@ mod functions;
 mod gray;
 pub mod groups;
 mod handovers;
+mod heaps;
 mod indexes;
 mod joins;
 mod keys;
@@ -477,6 +478,7 @@ pub static STORIES: &[Story] = &stories![
     revokes::a_right_is_revoked_while_its_owner_sleeps in gray::prepare,
     indexes::storm_with_indexes in indexes::prepare,
     indexes::storm_with_indexes_on_disk in indexes::prepare_disks,
+    heaps::storm_with_a_heap in heaps::prepare,
     cursors::storm_with_cursors in cursors::prepare,
     cursors::a_commit_checks_the_rows_that_were_fetched in cursors::prepare_calm,
     cursors::a_cursor_outlives_its_owner in cursors::prepare_calm,
