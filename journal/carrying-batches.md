@@ -89,4 +89,24 @@ A log that has over half of its 256 KiB in flight when it meets a queue is proba
 | Before | 197 to 293 | 2 | 227, 236, 249 |
 | After | 164 to 175 | 0 | 200, 238, 275 |
 
-**This only puts the second queue off, beyond the end of that test.** Over 100 s it shows no gain, and its worst run is worse. After a stall, a busy log on a wide link also goes 15 s longer without carrying, which we have not measured. The queue is still found too late, which stays an open bug. We have not tried remembering how much was in flight when it formed.
+**This only puts the second queue off, beyond the end of that test.** Over 100 s it shows no gain, and its worst run is worse. After a stall, a busy log on a wide link also goes 15 s longer without carrying, which we have not measured. It was taken out again.
+
+## Finding the queue earlier
+
+A log of each second showed the cause. As carrying resumed, the mean PUT rose from 52 to 85 ms, and four in five were slow for ten seconds. But one in five slipped through, so twenty in a row seldom came. Any segment or snapshot that began then met a full link.
+Without a queue, a fifth to a half are slow, on each of our curves. Payments' p99 in ms, with `--rate 5000 --seconds 100 --bandwidth 4MB`, for seeds from 0 on:
+
+| | Longer first rest | p99 |
+|---|---|---|
+| Twenty in a row, as above | Yes | 275, 238. With one more change to the log's bytes, 213 |
+| Or 75% of about the last 64 | Yes | 205, 191, 195 |
+| The same | No | 212, 215, 252, 297 |
+| The same, and then half of what had been in flight, and 850 bytes more each second | No | 223, 339, 231 |
+| Or 68% of about the last 48 | No | 210, and 181 for seed 2 |
+| Or 72% of about the last 48 | No | 195, 191, 178, 206 |
+| **The same, only while resuming** | No | 194, 203, 198 |
+
+**Remembering the load was our guess, and it was worse:** the log then spends most of its time just below a full link, where every other upload makes a queue. A long rest and a short probe spend little time there.
+The stricter sign counts only while a log resumes, since on the slowest curve it would now and then stop one that has met no queue.
+
+**With less to spare, carrying is not the cause.** At 3 MB/s that p99 is 577 ms before this change, 889 after it, and 773 if carrying never resumes, one seed each. The slow seconds have nothing carried in flight, so segments and snapshots are crowding the log. That is an open bug.

@@ -54,7 +54,7 @@ Outside indexes, a row is still named by its key, and the rowid is never read. S
 |---|---|---|
 | Rights, row security, savepoints, cursors, stored code, partitions | By key, as before | All of `--test answers` passed with `BUCKETBOUND_ONLY_HEAPS=true`. Its written cases and generated statements always run both ways |
 | Locks | By key | `the_rows_of_heaps_are_locked_as_in_postgres` |
-| Failover, the past, copies | They see only pages | `the_promises_hold_in_storms_over_heaps` |
+| Failover, the past, copies | They see only pages | `the_promises_hold_in_storms_over_heaps`, and `storm_with_a_heap` with the mistakes `heap-key-is-not-unique` and `believe-stand-ins` |
 | A concurrent index | Its entries end with the rowid, and its scan goes by that | `an_index_that_is_built_between_writes_is_like_its_table` |
 | A lone COPY, and limits on memory | No sort of the rows. The key is built last, like the other indexes | `a_lone_copy_into_a_heap_builds_its_key_last_and_keeps_it_unique`, `vacuum_full_makes_a_heap_of_a_table_of_any_size` |
 | `export` | It clusters the table, or other programs would see no primary key | `an_exported_file_does_not_show_the_layout` |
