@@ -37,6 +37,8 @@ impl Speeds {
 
     /// Whether `error` is a timeout, the whole of which had passed on the clock of the client's node.
     pub fn explain(&self, error: &str, node: usize, start: Duration, end: Duration) -> bool {
+        // The record of a copy has its name before the error, and the times of its creation.
+        let error = error.split_once(": creating it gave ").map_or(error, |(_, error)| error);
         error == TIMED_OUT && self.elapsed(node, start, end) >= STATEMENT_TIMEOUT
     }
 
