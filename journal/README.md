@@ -82,6 +82,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | bucket | [The batch window, log depth and resends](window-depth-and-resends.md) | current |
 | bucket | [When to send a bucket request again](resending-overdue-requests.md) | replaced |
 | storage | [When the busy rows exceed memory](beyond-memory.md) | current |
+| storage | [A small database's dirty pages shrink to their patches](dirty-pages-shrink.md) | current |
 | storage | [Hot objects are fetched at once, and the rest slowly](fetching-hot-objects-first.md) | current |
 | storage | [First answers first](first-answers-first.md) | current |
 | storage | [Images, and connections that belong to no database](images-and-shared-connections.md) | current |

@@ -32,7 +32,14 @@ So only databases that hold under 512 KiB shrink, and only once those together h
 
 ## Many small databases
 
-SMALL
+Here a snapshot is mostly its manifest and its requests. `scale uploads --size 60MB --merchants 1500 --rate 1000 --memories 256MiB --duration 25s`, one run each in the same conditions:
+
+| | KB uploaded | PUTs a second for snapshots |
+|---|---|---|
+| Whole | 3.51 | 164 |
+| The first version | 2.61 | 82 |
+
+That version took a database for as small as it could be, though its last write had not settled, and then left it until it had grown by half. Such pages now count as a gain for the next round.
 
 ## Where it meets the rest
 
