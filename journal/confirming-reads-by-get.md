@@ -28,13 +28,13 @@ Single runs of `sim forecast`, in which work takes no time. Reads' p50 and p99 a
 
 | Run | Bucket | Reads before | After | Requests before | After |
 |---|---|---|---|---|---|
-| `--owners 1 --rate 20 --seconds 60` | 20-80 ms | 76, 130 | 63, 111 | $528 a month | $383 |
-| | `s3` | 100, 164 | 30, 73 | $522 | $391 |
-| `--owners 1 --rate 200 --seconds 60` | 20-80 ms | 91, 140 | 89, 140 | $856 | $857 |
-| | `s3` | 113, 178 | **42, 81** | $883 | $984 |
-| `--rate 3000 --seconds 8` | 20-80 ms | 62, 97 | 62, 93 | $8.14 an hour | $8.32 |
-| | `s3` | 84, 123 | 46, 112 | $8.34 | $7.85 |
-| `--nodes 200 --rate 60000 --merchants 10000 --seconds 2 --hop-micros 1000` | 20-80 ms | p99 of 85 | 57, 85 | $67 | $67 |
+| `--owners 1 --rate 20 --seconds 60` | 20-80 ms | 76, 130 | 59, 113 | $528 a month | $372 |
+| | `s3` | 100, 164 | 31, 83 | $522 | $425 |
+| `--owners 1 --rate 200 --seconds 60` | 20-80 ms | 91, 140 | 88, 141 | $856 | $852 |
+| | `s3` | 113, 178 | **38, 74** | $883 | $1,005 |
+| `--rate 3000 --seconds 8` | 20-80 ms | 62, 97 | 62, 96 | $8.14 an hour | $8.36 |
+| | `s3` | 84, 123 | 43, 110 | $8.34 | $8.88 |
+| `--nodes 200 --rate 60000 --merchants 10000 --seconds 2 --hop-micros 1000` | 20-80 ms | 57, 85 | 57, 85 | $67.45 | $67.17, with a gap of 0.8 |
 
 The gap between checks, as a share of a GET's time, at `--owners 1 --rate 200 --latency s3`. The rows with three copies ran for 100 s, which takes in snapshots and adds about $25:
 
@@ -43,10 +43,12 @@ The gap between checks, as a share of a GET's time, at `--owners 1 --rate 200 --
 | No checks | | 113, 177 | 0 | $904 |
 | 2 | 0.55 | 45, 87 | 100 | $978, in 60 s |
 | 3 | 0.55 | 36, 71 | 151 | $1,047 |
-| 3 | **0.8** | 42, 81 | 110 | $1,016 |
+| 3 | **0.65** | 38, 74 | 131 | $1,005, in 60 s |
+| 3 | 0.8 | 42, 81 | 110 | $1,016 |
 | 3 | 1.0 | 46, 88 | 88 | $987 |
 | 3 | 1.25 | 50, 96 | 72 | $962 |
 
+We took 0.65 to leave room for real processes. With 0.8, a dev build on a machine with twice as much work as cores gave 52 and 101 ms.
 The commit "Confirm reads by two GETs of a fence" has two copies, and the next one replaces it.
 
 **At 20-80 ms a busy log gets no checks.** With them, reads at 200 tx/s went from 89 and 141 ms to 69 and 109, and the bill from $878 to $948. The goal of $900 came first.
@@ -54,9 +56,9 @@ The commit "Confirm reads by two GETs of a fence" has two copies, and the next o
 ## What went wrong
 
 - We expected three copies to be far quicker for the same money. Under load they gain about 1 ms, since later checks already cut the tail of two. They pay only for lone reads.
-- Tests used reads to make a log advance. One failed, and another silently lost the milestone that it meant to damage. They, and the stories about confirming by the log, now run on a bucket that fails the test.
-- The first test of a drop passed with its rule taken out, so we now also look for the fence.
-- At first the reads that a check took did not count as the log's load. Its batches then grew further apart, and at 3,000 tx/s on `s3` payments' p99 rose from 222 to 230 ms.
+- Tests used reads to make a log advance. Three failed, and another silently lost the milestone that it meant to damage. They, and the stories about confirming by the log, now run on a bucket that fails the test.
+- The first test of a drop passed with its rule taken out. Its deposed owner had been idle for too long to answer any read.
+- At first the reads that a check took did not count as the log's load. Its batches then grew further apart, and at 3,000 tx/s on `s3` payments' p99 rose from 222 to 230 ms. It is now 225.
 
 ## What it meets
 

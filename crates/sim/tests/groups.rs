@@ -58,6 +58,8 @@ fn a_group_is_reclaimed_with_two_objects_and_no_listing_of_its_databases() {
 #[test]
 fn idle_databases_leave_the_truncation_points() {
     on_one_node(SECOND, async |cluster| {
+        // So that a read takes a position, and a new point follows.
+        cluster.bucket.remember_misses();
         let point_bytes = async || {
             cluster.sleep(15 * SECOND).await;
             assert_eq!(ask(cluster, BALANCE).await, "100");

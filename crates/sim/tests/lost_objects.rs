@@ -208,10 +208,11 @@ fn a_lost_batch_is_named_if_the_next_had_seen_it_stored() {
 async fn spread_over_two_nodes(cluster: &Cluster) -> ([String; 2], [String; 2], Trap) {
     cluster.join(1).await;
     cluster.sleep(5 * SECOND).await;
-    // Once in 500 tries, the first ten all hash to one node.
+    // Once in 100 tries, the first ten leave node 0 without a payer and a bystander, or node 1 without a payee.
     let mut names = Vec::<String>::new();
-    let has_one = |names: &[String], node| names.iter().any(|name| cluster.owner_of(name) == Some(node));
-    while names.len() < 10 || (names.len() < 30 && !(has_one(&names, 0) && has_one(&names, 1))) {
+    let held =
+        |names: &[String], node| names.iter().filter(|name| cluster.owner_of(name) == Some(node)).count();
+    while names.len() < 10 || (names.len() < 30 && (held(&names, 0) < 2 || held(&names, 1) < 1)) {
         let name = names.push_mut(format!("other{}", names.len()));
         assert_eq!(ask(cluster, &format!("CREATE DATABASE {name} TEMPLATE mill")).await, "");
     }
@@ -433,6 +434,8 @@ fn no_write_is_acknowledged_while_one_object_alone_holds_it() {
 fn a_damaged_batch_stops_nobody_though_its_logs_mark_is_late() {
     for (is_first, cents) in [(false, "70"), (true, "100")] {
         without_snapshots(async |cluster| {
+            // So that the read takes a position.
+            cluster.bucket.remember_misses();
             let earlier = cluster.status(0).unwrap().incarnation.to_string();
             let stall = |verb, part| cluster.traps.stall(Point::before(verb, part));
             let mut never = vec![stall(Verb::Put, "/milestone/")];
@@ -893,7 +896,7 @@ fn a_damaged_batch_of_prepares_halves_no_payment_once_it_is_restored() {
                 (!is_decided).then(|| cluster.traps.stall(Point::before(Verb::Create, "/decision/"))),
             );
             select(pin!(pay(cluster, &names)), pin!(cluster.sleep(SECOND / 4))).await;
-            let mut others = (0..10).map(|number| format!("other{number}"));
+            let mut others = (0..30).map(|number| format!("other{number}"));
             let bystander = others.find(|it| *it != names[0] && cluster.owner_of(it) == Some(0)).unwrap();
             for _ in 0..2 {
                 assert_eq!(

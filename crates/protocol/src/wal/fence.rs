@@ -21,7 +21,7 @@ use crate::{keys, names::IncarnationId};
 
 pub(super) const FIRST_FORMAT: u8 = 14;
 /// The gap between two checks, as a share of what a GET takes. `journal/confirming-reads-by-get.md` has the others that we tried.
-const GAP: f64 = 0.8;
+const GAP: f64 = 0.65;
 /// The same, for a read whose holder keeps others from rows meanwhile.
 const HURRIED_GAP: f64 = 0.12;
 /// GETs are worth sending beside a log that is being written anyway, if they take less than this share of a PUT's time.

@@ -57,5 +57,5 @@ fn each_scan_has_the_rows_that_it_has_read() {
         }
     }
     assert!(problems.is_empty(), "{}", problems.join("\n"));
-    assert_eq!(database.run("SELECT count(*) FROM events"), database.run("SELECT 50::bigint"));
+    assert_eq!(database.run("SELECT count(*) FROM events"), "count\n50");
 }
