@@ -58,6 +58,7 @@ The commit "Confirm reads by two GETs of a fence" has two copies, and the next o
 - We expected three copies to be far quicker for the same money. Under load they gain about 1 ms, since later checks already cut the tail of two. They pay only for lone reads.
 - Tests used reads to make a log advance. Three failed, and another silently lost the milestone that it meant to damage. They, and the stories about confirming by the log, now run on a bucket that fails the test.
 - The first test of a drop passed with its rule taken out. Its deposed owner had been idle for too long to answer any read.
+- The batch that lets checks begin was at first one of its own, beside that of the read which had asked. It is now the same.
 - At first the reads that a check took did not count as the log's load. Its batches then grew further apart, and at 3,000 tx/s on `s3` payments' p99 rose from 222 to 230 ms. It is now 225.
 
 ## What it meets

@@ -285,7 +285,8 @@ pub struct Log {
     read_lease: ReadLease,
     /// Set once the bucket [shows where our copies begin](super::copies).
     shows_copies: SetOnce<()>,
-    wants_checks: Notify,
+    /// The gate of the first read of the present in a format that has fences.
+    first_batch: SetOnce<Gate>,
     work: Notify,
     grew: Notify,
     ended: SetOnce<&'static str>,
@@ -318,7 +319,7 @@ impl Log {
             pending_large_bytes: AtomicUsize::new(0),
             read_lease: ReadLease::default(),
             shows_copies: SetOnce::new(),
-            wants_checks: Notify::new(),
+            first_batch: SetOnce::new(),
             work: Notify::new(),
             grew: Notify::new(),
             ended: SetOnce::new(),
@@ -374,11 +375,16 @@ impl Log {
         let mut guard = self.state.lock();
         let State { open, checks, ended, .. } = &mut *guard;
         if *ended || !checks.is_usable() {
-            if checks.standing == Standing::Untried {
-                self.wants_checks.notify_one();
+            let is_first = checks.standing == Standing::Untried && format::active() >= fence::FIRST_FORMAT;
+            if is_first {
+                checks.standing = Standing::Unusable;
             }
             drop(guard);
-            return self.confirm();
+            let gate = self.confirm();
+            if is_first {
+                let _ = self.first_batch.set(gate.clone());
+            }
+            return gate;
         }
         open.unchecked_reads += 1;
         if open.unchecked_reads == 1 {
@@ -587,12 +593,7 @@ impl Log {
 
     /// Lets checks of the fence confirm reads, once one is wanted and they can be believed.
     async fn begin_checks(self: Arc<Self>) {
-        self.wants_checks.notified().await;
-        while format::active() < fence::FIRST_FORMAT {
-            self.wants_checks.notified().await;
-        }
-        self.state.lock().checks.standing = Standing::Unusable;
-        let (first_batch, bucket) = (self.confirm(), self.bucket.for_class(Class::Background));
+        let (first_batch, bucket) = (self.first_batch.wait().await, self.bucket.for_class(Class::Background));
         if !bucket.shows_new_objects().await {
             tracing::warn!(
                 "the bucket has hidden a new object, so reads are confirmed only by writing to it"
