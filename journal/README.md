@@ -166,12 +166,12 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [`verify` and `export` write nothing to the bucket](verify-and-export.md) | current |
 | operations | [Watching a cluster, and restarting it in turn](watching-and-restarting.md) | current |
 | speed | [A node schedules its own tasks, and each database's writes have one lane](a-scheduler-of-our-own.md) | current |
+| speed | [Plain requests go in batches, and their replies to lent sockets](batches-and-lent-sockets.md) | current |
 | speed | [Less work round SQLite for each statement](compiled-plans.md) | current |
 | speed | [Less work for each value, counted in instructions](counting-the-engines-instructions.md) | current |
 | speed | [A payment has no task while it waits for the bucket](counting-votes-as-they-are-read.md) | current |
 | speed | [Where a transaction's CPU goes, and what did not save any](cpu-per-transaction.md) | current |
 | speed | [The first whole version](first-version.md) | current |
-| speed | [Sending less for each statement, and writing replies at the owner, gained nothing](forwarding-a-whole-transaction.md) | current |
 | speed | [Whole transactions wait up to 3 ms to share a write to a peer](gathering-peer-writes.md) | current |
 | speed | [Hiding cache misses saved no processor time](hiding-cache-misses.md) | current |
 | speed | [A log does not keep the holder of a row lock waiting for company](hurrying-the-log-for-lock-holders.md) | current |
@@ -190,6 +190,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | speed | [An interactive payment waits four times for the bucket](the-waits-of-an-interactive-payment.md) | current |
 | speed | [200 nodes on one machine](two-hundred-nodes-on-one-machine.md) | current |
 | speed | [What the safeguards cost](what-the-safeguards-cost.md) | current |
+| speed | [Sending less for each statement, and writing replies at the owner, gained nothing](forwarding-a-whole-transaction.md) | replaced |
 | speed | [Pacing cannot buy 200 nodes a margin](pacing-thin-logs.md) | replaced |
 | speed | [Spare workers stand by, and what else was tried to make a transaction cheaper](workers-on-standby.md) | replaced |
 | testing | [Faults on real processes](chaos.md) | current |

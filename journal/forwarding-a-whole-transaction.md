@@ -1,6 +1,8 @@
 # Sending less for each statement, and writing replies at the owner, gained nothing
 
-Kind: decision. Area: speed. Status: current.
+Kind: decision. Area: speed. Status: replaced.
+
+[Batches and lent sockets](batches-and-lent-sockets.md) have since taken up what this left out.
 
 ## The problem
 

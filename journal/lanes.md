@@ -2,7 +2,7 @@
 
 Kind: decision. Area: speed. Status: current.
 
-The shared lanes of step 1 have since given way to [a scheduler, and a lane for each database](a-scheduler-of-our-own.md).
+The shared lanes of step 1 have since given way to [a scheduler, and a lane for each database](a-scheduler-of-our-own.md). Plain requests now go [in batches, and lend their sockets](batches-and-lent-sockets.md).
 
 ## The problem
 

@@ -83,7 +83,12 @@ impl Backend for Agreeable {
     /// Whether it has waited, as a real one does.
     type Flight = bool;
 
-    async fn launch(&mut self, statements: Vec<Routed>, _: Option<std::time::Duration>) -> Option<bool> {
+    async fn launch(
+        &mut self,
+        statements: Vec<Routed>,
+        _: Option<std::time::Duration>,
+        _: Option<front::Direct<'_>>,
+    ) -> Option<bool> {
         assert_eq!(statements.len(), 4);
         Some(false)
     }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use sql::{Answer, Description, Effects, Limits, Statement};
 use values::{Halt, SqlError, SqlState};
 
-use crate::{Cancel, Feed, Inquiry, Listener, Report};
+use crate::{Cancel, Feed, Inquiry, Letter, Listener, Loan, Report};
 
 /// A statement and the one database that it touches.
 #[derive(Clone, Debug)]
@@ -134,6 +134,13 @@ pub enum Ending {
     Rollback,
 }
 
+/// What a backend needs to answer a client itself. It then also adds the transaction to [`Front::totals`](crate::Front::totals).
+pub struct Direct<'a> {
+    /// For [`fill`](crate::fill).
+    pub form: &'a [u8],
+    pub loan: Loan,
+}
+
 /// One client connection's view of the cluster. Its futures must be awaited to their end.
 pub trait Backend: Clone + Send + 'static {
     type Transaction: Transaction;
@@ -152,9 +159,18 @@ pub trait Backend: Clone + Send + 'static {
         &mut self,
         statements: Vec<Routed>,
         time: Option<Duration>,
+        direct: Option<Direct>,
     ) -> impl Future<Output = Option<Self::Flight>> + Send;
 
-    /// Its outcome, once it has committed. After `None` the flight is for [`Backend::resume`].
+    /// For a flight whose loan is still out. It passes `cancel` on, and returns once the flight is overdue. This future may be dropped.
+    fn attend(&mut self, _: &mut Self::Flight, _: &Cancel) -> impl Future<Output = ()> + Send {
+        std::future::pending()
+    }
+
+    /// For a flight whose loan was given back with a letter.
+    fn take_back(&mut self, _: &mut Self::Flight, _: Letter) {}
+
+    /// Its outcome, once it has committed. Its loan must have ended, with no replies. After `None` the flight is for [`Backend::resume`].
     fn poll_flight(&mut self, flight: &mut Self::Flight, context: &mut Context) -> Poll<Option<Outcome>>;
 
     /// As [`Backend::whole`], for the statements of a flight, which counts as their first try.

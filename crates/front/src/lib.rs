@@ -10,6 +10,7 @@ mod backend;
 mod cancel;
 mod copy;
 mod feed;
+mod form;
 mod leftovers;
 mod limits;
 mod link;
@@ -24,6 +25,7 @@ mod scram;
 mod session;
 mod settings;
 mod slow_log;
+mod socket;
 mod startup;
 mod statistics;
 mod tally;
@@ -37,18 +39,20 @@ mod wire;
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 pub use audit::AuditKeeper;
-pub use backend::{Backend, Ending, Outcome, Reads, Routed, Terms, Transaction, may_pass};
+pub use backend::{Backend, Direct, Ending, Outcome, Reads, Routed, Terms, Transaction, may_pass};
 pub use cancel::{Cancel, Interrupt};
 pub use feed::{Commit, Feed, PATIENCE, Scope, Window, slot_is_lost};
-use host::{Debts, Host, TenantThreads};
+pub use form::fill;
+use host::{Debts, Host, Stream, TenantThreads};
 pub use listener::{Heard, Interest, Listener};
 pub use lobby::Arrival;
 pub use registry::{Inquiry, Report};
 pub use roles::Revocations;
 pub use roles::{CLUSTER_DATABASE, ROLES_DATABASE, RoleId};
 pub use room::{UNCOUNTED_BYTES, count_answers, no_room, tie_answers};
+pub use socket::{Letter, Loan};
 pub use tls::Tls;
-use tokio::io::{AsyncRead, AsyncWrite};
+
 pub use unheard::Unheard;
 
 use crate::{
@@ -181,7 +185,7 @@ impl Front {
     pub async fn serve_arrival(
         &self,
         arrival: Arrival,
-        stream: impl AsyncRead + AsyncWrite + Unpin + Send,
+        stream: impl Stream + 'static,
         mut backend: impl Backend,
     ) {
         backend.begin_request();
@@ -197,7 +201,7 @@ impl Front {
     }
 
     /// The same, for a connection from inside this process.
-    pub async fn serve(&self, stream: impl AsyncRead + AsyncWrite + Unpin + Send, backend: impl Backend) {
+    pub async fn serve(&self, stream: impl Stream + 'static, backend: impl Backend) {
         self.serve_arrival(self.arrive(None).await, stream, backend).await;
     }
 

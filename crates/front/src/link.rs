@@ -15,6 +15,7 @@ use values::{SqlError, SqlState};
 use crate::{
     Interrupt, UNCOUNTED_BYTES,
     room::Room,
+    socket::Socket,
     wire::{Frame, Replies, Severity},
 };
 
@@ -53,8 +54,8 @@ fn bad_length() -> Closed {
     SqlError::new(SqlState::PROTOCOL_VIOLATION, "invalid message length").into()
 }
 
-pub struct Link<'a> {
-    stream: Box<dyn Stream + 'a>,
+pub struct Link {
+    stream: Socket,
     input: BytesMut,
     /// What came while the session was at work on `input`.
     ahead: Vec<u8>,
@@ -70,10 +71,10 @@ pub struct Link<'a> {
     pub room: Option<Room>,
 }
 
-impl<'a> Link<'a> {
-    pub fn new(stream: Box<dyn Stream + 'a>) -> Self {
+impl Link {
+    pub fn new(stream: Box<dyn Stream>) -> Self {
         Self {
-            stream,
+            stream: Socket::new(stream),
             input: BytesMut::new(),
             ahead: Vec::new(),
             framed: 0,
@@ -86,8 +87,17 @@ impl<'a> Link<'a> {
 
     /// For TLS. Nothing is buffered, because startup reads no further than each message's end: no
     /// plain text can slip into the encrypted session.
-    pub fn into_stream(self) -> Box<dyn Stream + 'a> {
-        self.stream
+    pub fn into_stream(self) -> Box<dyn Stream> {
+        self.stream.into_stream()
+    }
+
+    pub fn socket(&self) -> &Socket {
+        &self.stream
+    }
+
+    /// Whether anything has been read beyond the first so many bytes.
+    pub fn has_more_than(&self, bytes: usize) -> bool {
+        self.input.len() > bytes || !self.ahead.is_empty()
     }
 
     /// The body of a message of the startup phase. Only the first ones have no tag.
@@ -109,8 +119,20 @@ impl<'a> Link<'a> {
     /// Whole messages, of which the last is one that the client may be waiting on, and a future that
     /// ends if the client hangs up. That is hidden behind whatever it sent first, so we read on a little.
     pub fn due_and_hang_up(&mut self) -> (&[u8], impl Future<Output = ()>) {
+        let (due, _, hang_up) = self.split();
+        (due, hang_up)
+    }
+
+    pub fn socket_and_hang_up(&mut self) -> (&Socket, impl Future<Output = ()>) {
+        let (_, socket, hang_up) = self.split();
+        (socket, hang_up)
+    }
+
+    fn split(&mut self) -> (&[u8], &Socket, impl Future<Output = ()>) {
         let Self { stream, input, ahead, due, room, .. } = self;
-        let hang_up = async {
+        let (mut stream, input) = (&*stream, &*input);
+        let socket = stream;
+        let hang_up = async move {
             while ahead.len() < AHEAD_BYTES {
                 // A byte first, since a client rarely sends anything and a buffer would be wasted.
                 let Ok(byte) = stream.read_u8().await else { return };
@@ -125,7 +147,7 @@ impl<'a> Link<'a> {
             }
             std::future::pending().await
         };
-        (&input[..*due], hang_up)
+        (&input[..*due], socket, hang_up)
     }
 
     pub fn due(&self) -> &[u8] {
@@ -144,11 +166,15 @@ impl<'a> Link<'a> {
     }
 
     /// Reads once, unless there is something to handle already, and no more than a usual request. Then gives what is due.
-    /// It calls `has_begun` as [`Link::receive`] does.
-    pub async fn receive_once(&mut self, has_begun: impl FnOnce()) -> Result<&[u8], Closed> {
+    /// It calls `has_begun` as [`Link::receive`] does. Its caller may know that it `has_waited` already.
+    pub async fn receive_once(
+        &mut self,
+        has_waited: bool,
+        has_begun: impl FnOnce(),
+    ) -> Result<&[u8], Closed> {
         if self.input.is_empty() {
             self.input.reserve(USUAL_BYTES);
-            self.read_some().await?.then(has_begun);
+            (self.read_some().await? || has_waited).then(has_begun);
         }
         if self.input.len() < self.input.capacity() {
             self.frame()?;

@@ -103,7 +103,7 @@ impl Verifier {
     pub async fn challenge(
         self,
         scram: &ScramServerAuth,
-        link: &mut Link<'_>,
+        link: &mut Link,
         user: &str,
     ) -> Result<Replies, Closed> {
         const OFFER: u32 = 10;

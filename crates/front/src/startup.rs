@@ -36,12 +36,12 @@ fn refuse<T>(state: SqlState, message: impl Into<String>) -> Result<T, Closed> {
     Err(SqlError::new(state, message).into())
 }
 
-pub async fn admit<'a, 'l>(
+pub async fn admit<'a>(
     front: &'a Front,
     arrival: Arrival,
-    link: Link<'l>,
+    link: Link,
     backend: &mut impl Backend,
-) -> Option<(Link<'l>, Client<'a>)> {
+) -> Option<(Link, Client<'a>)> {
     let (mut link, shown, message) = arrival.while_welcome(negotiate(front, link)).await??;
     let client = match message {
         Ok(message) => log_in(front, arrival, &mut link, shown.as_deref(), Fields(&message), backend).await,
@@ -57,10 +57,10 @@ pub async fn admit<'a, 'l>(
 }
 
 /// Answers requests for encryption, up to the first message of another kind. Also says which certificate was shown.
-async fn negotiate<'l>(
+async fn negotiate(
     front: &Front,
-    mut link: Link<'l>,
-) -> Option<(Link<'l>, Option<Arc<Certificate>>, Result<Vec<u8>, Closed>)> {
+    mut link: Link,
+) -> Option<(Link, Option<Arc<Certificate>>, Result<Vec<u8>, Closed>)> {
     let mut shown = None;
     loop {
         let message = link.startup_message(None).await;
@@ -80,7 +80,7 @@ async fn negotiate<'l>(
 async fn log_in<'a>(
     front: &'a Front,
     arrival: Arrival,
-    link: &mut Link<'_>,
+    link: &mut Link,
     shown: Option<&Certificate>,
     mut message: Fields<'_>,
     backend: &mut impl Backend,
@@ -116,7 +116,7 @@ async fn log_in<'a>(
 async fn authenticate<'a>(
     front: &'a Front,
     arrival: &Arrival,
-    link: &mut Link<'_>,
+    link: &mut Link,
     shown: Option<&Certificate>,
     version: u32,
     startup: &Startup<'_>,

@@ -17,7 +17,9 @@ mod usage;
 
 use std::{sync::Arc, time::Duration};
 
-pub use fair::{Admission, Counted, Debts, FairQueue, Stage, TenantThreads, Thread, UnderWay, give_way};
+pub use fair::{
+    Admission, Counted, Debts, FairQueue, Queued, Stage, TenantThreads, Thread, UnderWay, give_way,
+};
 use futures::{FutureExt, future::BoxFuture};
 pub use lanes::{Lanes, Pushed};
 pub use network::{Access, ConnectError, LONGEST_SILENCE, Network, Outgoing, Stream, Tcp, bind, set_options};

@@ -50,7 +50,7 @@ pub struct Tuning {
     pub shed_owners_after: Duration,
     /// A run that needs more steps than this starts again on a thread of its own. The default is about 2 ms.
     pub inline_steps: u64,
-    /// For a simulation, in which transactions would otherwise reach a lane one by one.
+    /// For a simulation, in which transactions would otherwise reach a lane one by one. With it, every write goes to its lane.
     pub lane_delay: Duration,
     /// Whether long statements may block their thread on a page miss. A simulation has one thread.
     pub threads_may_block: bool,

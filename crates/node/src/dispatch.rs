@@ -1,5 +1,6 @@
 //! Hands each request and notice to the part of the incarnation that serves it.
 
+mod batches;
 mod merging;
 
 use std::{pin::pin, sync::Arc, time::Duration};
@@ -12,7 +13,8 @@ use protocol::{ShardId, Timestamp};
 use crate::{
     incarnation::Incarnation,
     rpc::{
-        call::{Caller, Handler},
+        batch::{Batch, Bundle},
+        call::{Caller, Handler, Origin, Recipient},
         deadline::Deadline,
         message::{Load, Notice, Reply, Request, Response, Task},
         place::LOCK_PATIENCE,
@@ -22,22 +24,24 @@ use crate::{
     txn::{participant::Order, past::Question, repin::Repinning},
 };
 
+/// See [`Request::Owner`] and [`Caller`].
+struct Entering {
+    creates: bool,
+    resolve: bool,
+    is_admitted: bool,
+}
+
 impl Handler for Incarnation {
     fn serve(self: Arc<Self>, request: Request, caller: Caller) {
         let this = self.clone();
         match &request {
             Request::Owner { shard, task: Task::Run(part, ..), .. } if part.may_write() => {
-                let shard = shard.clone();
-                match self.lanes.push(&shard, (request, caller, self.host.now())) {
-                    Pushed::Queued => {}
-                    Pushed::First => self.host.spawn_for(Work::Writes, this.run_lane(shard)),
-                    Pushed::NoRoom((_, caller, _)) => caller.refuse(Cause::Overloaded.into()),
-                }
+                self.join_lane(shard.clone(), request, caller, self.host.now());
             }
             // Its large future is made only when it runs, in memory that the read before it has just used.
             Request::Owner { task: Task::Run(..), .. } => {
                 self.host.spawn_for(Work::Reads, async move {
-                    Box::pin(this.run_and_park(request, caller, this.host.now())).await
+                    Box::pin(this.run_if_wanted(request, caller, this.host.now())).await
                 });
             }
             Request::Owner { task: Task::Coordinate(plan), .. } if !plan.only_reads() => {
@@ -59,6 +63,14 @@ impl Handler for Incarnation {
                 });
             }
         }
+    }
+
+    fn serve_batch(self: Arc<Self>, batch: Batch, origin: Origin) {
+        self.queue_batch(batch, origin);
+    }
+
+    fn deliver(self: Arc<Self>, recipients: Vec<Recipient>, bundle: Bundle) {
+        self.queue_bundle(recipients, bundle);
     }
 
     fn handle(&self, request: Request, cancel: Option<Cancel>) -> BoxFuture<'_, Response> {
@@ -227,35 +239,50 @@ impl Incarnation {
         }
     }
 
-    async fn run_lane(self: Arc<Self>, shard: ShardId) {
+    fn join_lane(self: &Arc<Self>, shard: ShardId, request: Request, caller: Caller, came: Instant) {
+        match self.lanes.push(&shard, (request, caller, came)) {
+            Pushed::Queued => {}
+            Pushed::First => self.host.spawn_for(Work::Writes, self.clone().run_lane(shard)),
+            Pushed::NoRoom((_, caller, _)) => caller.refuse(Cause::Overloaded.into()),
+        }
+    }
+
+    async fn delay_lane(&self) {
         let delay = self.shared.config.tuning.lane_delay;
         if !delay.is_zero() {
             self.host.sleep(delay).await;
         }
+    }
+
+    async fn run_lane(self: Arc<Self>, shard: ShardId) {
+        self.delay_lane().await;
         let begin = |next| -> BoxFuture<()> {
             let Some((request, caller, came)) = self.merge_from(&shard, next) else {
                 return Box::pin(async {});
             };
-            if caller.cancel.initialized() {
-                return Box::pin(async { caller.refuse(Refusal::Canceled) });
-            } else if self.host.now() - came > LOCK_PATIENCE {
-                return Box::pin(async { caller.refuse(Cause::LockBusy.into()) });
-            }
-            Box::pin(self.run_and_park(request, caller, came))
+            Box::pin(self.run_if_wanted(request, caller, came))
         };
         self.lanes.run(&self.host, &shard, begin).await;
     }
 
-    async fn run_and_park(&self, request: Request, caller: Caller, came: Instant) {
+    /// For a whole transaction on one shard, which has been in a queue since it `came`.
+    async fn run_if_wanted(&self, request: Request, caller: Caller, came: Instant) {
         let Request::Owner { shard, task, patience, creates, resolve } = &request else { return };
+        let Task::Run(part, goal) = task else { return };
+        let may_write = part.may_write();
+        if may_write && caller.cancel.initialized() {
+            return caller.refuse(Refusal::Canceled);
+        } else if may_write && self.host.now() - came > LOCK_PATIENCE {
+            return caller.refuse(Cause::LockBusy.into());
+        }
         let deadline = Deadline::with(*patience, came);
-        let shard = match self.enter(shard, task, *creates, *resolve, deadline, &caller.cancel).await {
+        let entry = Entering { creates: *creates, resolve: *resolve, is_admitted: caller.is_admitted };
+        let shard = match self.enter(shard, task, entry, deadline, &caller.cancel).await {
             Ok(shard) => shard.expect("only a plan goes on without its shard"),
             Err(refusal) => return caller.refuse(refusal),
         };
-        let Task::Run(part, goal) = task else { return };
         match self.local.run_alone(&shard, part.clone(), *goal, deadline, &caller.cancel).await {
-            Ok((results, awaited)) => self.parking.park(shard, results, awaited, caller),
+            Ok((results, awaited)) => self.parking.park(shard, part, results, awaited, caller),
             Err(refusal) => caller.respond(Response { result: Err(refusal), heat: Some(shard.heat()) }),
         }
     }
@@ -264,7 +291,9 @@ impl Incarnation {
     async fn pay(&self, request: Request, caller: Caller) {
         let Request::Owner { shard, task, patience, creates, resolve } = request else { return };
         let deadline = Deadline::with(patience, self.host.now());
-        let entered = self.enter(&shard, &task, creates, resolve, deadline, &caller.cancel).await;
+        let entered = self
+            .enter(&shard, &task, Entering { creates, resolve, is_admitted: false }, deadline, &caller.cancel)
+            .await;
         let Task::Coordinate(plan) = task else { return };
         match entered {
             Ok(shard) => self.coordinator.begin(plan, deadline, shard, caller).await,
@@ -277,8 +306,7 @@ impl Incarnation {
         &self,
         shard: &ShardId,
         task: &Task,
-        creates: bool,
-        resolve: bool,
+        Entering { creates, resolve, is_admitted }: Entering,
         deadline: Deadline,
         cancel: &Cancel,
     ) -> Result<Option<Arc<Shard>>, Refusal> {
@@ -300,7 +328,9 @@ impl Incarnation {
                     let message = "the transaction was not committed: the clock of its node has leapt";
                     return Err(Refusal::failed(values::SqlState::RETRY, message));
                 }
-                self.admit(Stage::Shards, task).await?;
+                if !is_admitted {
+                    self.admit(Stage::Shards, task).await?;
+                }
                 Ok(shard)
             });
             self.health.unless_canceled(cancel, admitted).await
@@ -326,7 +356,10 @@ impl Incarnation {
             return Response { result: Ok(Reply::Revision(1 << 127 | u128::from(self.me.0))), heat: None };
         }
         let cancel = &cancel;
-        let shard = match self.enter(&shard, &task, creates, resolve, deadline, cancel).await {
+        let shard = match self
+            .enter(&shard, &task, Entering { creates, resolve, is_admitted: false }, deadline, cancel)
+            .await
+        {
             Ok(shard) => shard,
             Err(refusal) => return Response { result: Err(refusal), heat: None },
         };

@@ -155,7 +155,7 @@ impl Node {
     }
 
     /// Serves a client from inside this process to the end of its connection.
-    pub async fn serve(self: &Arc<Self>, stream: impl Stream) {
+    pub async fn serve(self: &Arc<Self>, stream: impl Stream + 'static) {
         self.shared.front.serve(stream, self.client()).await;
     }
 

@@ -4,14 +4,19 @@
 //! comes, and fetching it back costs more than the transaction's SQL. So for a plain request it keeps only the client's
 //! bytes and a [`Script`] of the replies: no statements, no gaps with their marks, no checkpoint.
 //!
-//! That is enough if the transaction commits. If it fails, is refused, is canceled or takes long, the session reads the
-//! same bytes again in its usual way, and takes the transaction that it has [`Launched`] as the first try. So errors,
-//! retries and time limits have one implementation. The second reading must arrive at that call whatever has happened
-//! since, because the transaction may have committed. Until then it heeds no cancel, and no change of rights.
+//! That is enough if the transaction commits. Its owner then fills the script in as a [form](crate::form), and the backend
+//! writes that to the [lent socket](crate::socket), so the session is woken only once for each transaction, by its client.
+//! Answers that do not fill a form come back to the session, which follows the script itself.
+//!
+//! If the transaction fails or is refused, the session reads the same bytes again in its usual way, and takes the transaction
+//! that it has [`Launched`] as the first try. So errors and retries have one implementation. The second reading must arrive at
+//! that call whatever has happened since, because the transaction may have committed. Until then it heeds no cancel, and no
+//! change of rights. It never begins while the socket is lent.
 
-use std::{future::poll_fn, pin::pin, time::Duration};
+use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
 
-use host::Debts;
+use futures::FutureExt;
+use host::{Debts, Instant};
 use sql::Answer;
 use values::{Result, fail};
 
@@ -21,9 +26,12 @@ use super::{
     plain::{Gap, Plain, Script},
 };
 use crate::{
-    Backend, Outcome, Routed,
+    Backend, Direct, Outcome, Routed,
     alarm::Alarm,
+    form::{Blank, Lesson},
+    limits::Limit,
     link::{Closed, Link},
+    socket::{Ending, Loan},
 };
 
 /// After this long a transaction is left to the session's usual timers. Overload alone does not make one so late.
@@ -50,6 +58,31 @@ fn follows_script(outcome: &Outcome) -> bool {
         && outcome.effects.as_ref().is_none_or(|it| it.settings.is_empty())
 }
 
+/// Waits for the end of a loan for the first so many `bytes` of the input. It is `None` if the alarm or a hang-up comes first.
+/// It notes whether the session `has_waited` with nothing more to read.
+fn await_loan(
+    link: &mut Link,
+    bytes: usize,
+    alarm: &mut Alarm,
+    deadline: Option<Instant>,
+    has_waited: &mut bool,
+) -> impl Future<Output = Option<Ending>> {
+    poll_fn(move |context| {
+        let had_more = link.has_more_than(bytes);
+        if let Poll::Ready(ending) = link.socket().poll_loan(context, had_more) {
+            return Poll::Ready(Some(ending));
+        } else if alarm.poll(context, deadline).is_ready()
+            || pin!(link.due_and_hang_up().1).poll(context).is_ready()
+        {
+            return Poll::Ready(None);
+        }
+        // What has just been read will not wake the session again.
+        let has_more = link.has_more_than(bytes);
+        *has_waited = !has_more && tokio::task::coop::has_budget_remaining();
+        if has_more && !had_more { link.socket().poll_loan(context, true).map(Some) } else { Poll::Pending }
+    })
+}
+
 impl<B: Backend> Session<'_, B> {
     /// Whether it is between transactions, and has nothing that a plain request would have to heed.
     pub(super) fn is_at_rest(&self) -> bool {
@@ -70,7 +103,7 @@ impl<B: Backend> Session<'_, B> {
             && settings.for_statements.as_ref().is_none_or(|it| !it.ignores_foreign_keys)
     }
 
-    pub(super) async fn serve_plain_requests(&mut self, link: &mut Link<'_>) -> Result<Left, Closed> {
+    pub(super) async fn serve_plain_requests(&mut self, link: &mut Link) -> Result<Left, Closed> {
         self.renew_cancel();
         let (front, line, cancel) = (self.front, self.seat.line.clone(), self.cancel.clone());
         let interruption = async move {
@@ -83,27 +116,66 @@ impl<B: Backend> Session<'_, B> {
         };
         let (mut alarm, mut script) =
             (Alarm::new(front.host.clone(), Box::pin(interruption)), Script::default());
+        let mut has_waited = false;
         while front.registry.draining().is_none() {
             let input = tokio::select! {
                 biased;
                 () = poll_fn(|context| alarm.poll(context, None)) => break,
-                input = link.receive_once(|| self.backend.begin_request()) => input?,
+                input = link.receive_once(has_waited, || self.backend.begin_request()) => input?,
             };
             let began = front.host.now();
-            let Some(Plain { statements, time, bytes }) = self.read_in_turn(input, &mut script, began) else {
+            let Some(Plain { statements, time, bytes, has_form }) =
+                self.read_in_turn(input, &mut script, began)
+            else {
                 break;
             };
             let is_tracked = self.settings.current.tracks_statements;
             if is_tracked {
                 self.track(&statements);
             }
-            let Some(mut flight) = self.backend.launch(statements, time.limit()).await else { break };
-            let deadline = Some(began + time.0.min(PATIENCE));
-            let outcome = tokio::select! {
-                biased;
-                outcome = poll_fn(|context| self.backend.poll_flight(&mut flight, context)) => outcome,
-                () = poll_fn(|context| alarm.poll(context, deadline)) => None,
-                () = link.due_and_hang_up().1 => None,
+            let is_lent = has_form && !is_tracked;
+            let direct = is_lent
+                .then(|| Direct { form: &script.replies.bytes, loan: self.lend(link, &statements[0]) });
+            let Some(mut flight) = self.backend.launch(statements, time.limit(), direct).await else {
+                link.socket().recall();
+                break;
+            };
+            let (deadline, mut ending, mut is_alarmed) = (Some(began + time.0.min(PATIENCE)), None, false);
+            has_waited = false;
+            if is_lent {
+                ending = await_loan(link, bytes, &mut alarm, deadline, &mut has_waited).await;
+                if ending.is_none() {
+                    (ending, is_alarmed) =
+                        (Some(self.see_loan_out(link, &mut flight, time, began).boxed().await), true);
+                }
+            }
+            match ending {
+                None | Some(Ending::GivenBack(None)) => {}
+                Some(Ending::GivenBack(Some(letter))) => self.backend.take_back(&mut flight, letter),
+                Some(committed) => {
+                    link.socket().with_lessons(|lessons| self.learn(&mut script, lessons));
+                    let is_resized = self.conclude(&mut script)?;
+                    link.consume(bytes);
+                    if let Ending::Unsent(rest) = committed {
+                        self.replies.bytes = rest;
+                        return Ok(Left::Replies);
+                    } else if is_alarmed {
+                        return Ok(Left::Replies);
+                    } else if is_resized {
+                        Box::pin(self.count_the_rest()).await?;
+                    }
+                    continue;
+                }
+            }
+            has_waited = false;
+            let outcome = match is_alarmed {
+                true => None,
+                false => tokio::select! {
+                    biased;
+                    outcome = poll_fn(|context| self.backend.poll_flight(&mut flight, context)) => outcome,
+                    () = poll_fn(|context| alarm.poll(context, deadline)) => None,
+                    () = link.due_and_hang_up().1 => None,
+                },
             };
             let outcome = match outcome {
                 Some(outcome) if follows_script(&outcome) => outcome,
@@ -133,8 +205,59 @@ impl<B: Backend> Session<'_, B> {
         Ok(Left::Request)
     }
 
+    fn lend(&mut self, link: &Link, Routed { database, statement, .. }: &Routed) -> Loan {
+        let patience =
+            self.timeout(Limit::SlowStatement, database).and_then(|it| it.as_micros().try_into().ok());
+        self.used.last = Some(database.clone());
+        link.socket().lend(&self.seat.line, statement.now.saturating_add(patience.unwrap_or(i64::MAX)))
+    }
+
+    /// Waits on for the end of a loan, with the session's usual timers. Only the owner knows whether it is too late to cancel.
+    async fn see_loan_out(
+        &mut self,
+        link: &mut Link,
+        flight: &mut B::Flight,
+        time: Allowance,
+        began: Instant,
+    ) -> Ending {
+        let left =
+            time.limit().map(|limit| limit.saturating_sub((self.front.host.now() - began).min(PATIENCE)));
+        let (socket, hang_up) = link.socket_and_hang_up();
+        let abandon = self.abandon_after(hang_up);
+        let ending = {
+            let ending = pin!(async {
+                tokio::select! {
+                    biased;
+                    ending = poll_fn(|context| socket.poll_loan(context, true)) => ending,
+                    () = self.backend.attend(flight, &self.cancel) => socket.recall(),
+                    never = abandon => match never {},
+                }
+            });
+            self.watch.limit(left, &self.cancel, ending).await
+        };
+        // A timeout that came too late concerns no later request.
+        if self.cancel.has_timed_out() && !matches!(ending, Ending::GivenBack(_)) {
+            self.renew_cancel();
+        }
+        ending
+    }
+
+    fn learn(&mut self, script: &mut Script, lessons: &[u8]) {
+        for lesson in Lesson::all(lessons) {
+            match lesson {
+                Lesson::Table(oid) => self.origins.note_table(&script.gaps[0].database, oid),
+                Lesson::Types { index, parameters, columns, may_be_outdated } => {
+                    if let Some(fetch) = script.gaps.get(index).and_then(|gap| gap.fetch.as_ref()) {
+                        fetch.prepared.fix_types_by_fingerprint(parameters, columns, may_be_outdated);
+                    }
+                }
+            }
+        }
+        script.gaps.clear();
+    }
+
     /// `None` also if the role has to wait, for its turn or for its rights.
-    fn read_in_turn(&mut self, input: &[u8], script: &mut Script, began: host::Instant) -> Option<Plain> {
+    fn read_in_turn(&mut self, input: &[u8], script: &mut Script, began: Instant) -> Option<Plain> {
         let (merchant, debts) = (self.access.tenant(), &self.front.debts);
         if !self.access.is_fresh() || merchant.as_ref().is_some_and(|it| debts.is_in_debt(it, began)) {
             return None;
@@ -159,7 +282,7 @@ impl<B: Backend> Session<'_, B> {
         let (mut copied, mut has_effects) = (0, effects.is_some());
         for (Gap { at, database, describe, formats, fetch }, mut answer) in script.gaps.drain(..).zip(answers)
         {
-            self.replies.put(&script.replies.bytes[std::mem::replace(&mut copied, at)..at]);
+            self.replies.put(&script.replies.bytes[std::mem::replace(&mut copied, at + Blank::BYTES)..at]);
             has_effects |= answer.effects.is_some();
             let notices = self.take_effects(&database, None, &mut answer);
             self.tell(&notices);
@@ -171,12 +294,15 @@ impl<B: Backend> Session<'_, B> {
         self.replies.put(&script.replies.bytes[copied..]);
         (self.block.may_have_deferred, self.block.cursors_heard) = (false, 0);
         self.count_transaction(true);
+        Ok(self.conclude(script)? || has_effects)
+    }
+
+    /// Keeps what a request that has committed did to the prepared statements. Returns whether their size may have changed.
+    fn conclude(&mut self, script: &mut Script) -> Result<bool> {
         if script.ends_unnamed {
             self.statements.remove("");
         }
-        let is_resized = has_effects
-            || script.has_closed
-            || script.parsed.iter().any(|prepared| !prepared.name.is_empty());
+        let is_resized = script.has_closed || script.parsed.iter().any(|prepared| !prepared.name.is_empty());
         script
             .parsed
             .drain(..)

@@ -1,7 +1,10 @@
 //! A session shares its thread and its node's memory with other merchants' sessions. However much
 //! a client sends at once, the session works in short turns, and its replies stay bounded.
 
-use std::{cell::RefCell, collections::BTreeSet, future::poll_fn, pin::pin, sync::Arc, time::Duration};
+use std::{
+    cell::RefCell, collections::BTreeSet, convert::Infallible, future::poll_fn, pin::pin, sync::Arc,
+    time::Duration,
+};
 
 use host::{Debts, give_way};
 use sql::{
@@ -57,7 +60,7 @@ fn scan_and_measure(scanner: &mut Scanner, text: &str, declared: usize) -> Resul
     outcome.map(|()| (scanned, bytes))
 }
 
-impl<B: Backend> Session<'_, B> {
+impl<'a, B: Backend> Session<'a, B> {
     pub(super) fn terms(&self, database: &str) -> Terms {
         let settings = &self.settings.current;
         Terms {
@@ -73,11 +76,24 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// As [`Session::feed`], and cancels what is running if the client goes away meanwhile.
-    pub(super) async fn feed_while_connected(&mut self, link: &mut Link<'_>) -> usize {
-        let ((input, hang_up), host) = (link.due_and_hang_up(), &self.front.host);
-        let (line, debts) = (self.seat.line.clone(), &self.front.debts);
-        let merchant = self.access.tenant();
-        let abandon = async {
+    pub(super) async fn feed_while_connected(&mut self, link: &mut Link) -> usize {
+        let (input, hang_up) = link.due_and_hang_up();
+        let abandon = self.abandon_after(hang_up);
+        tokio::select! {
+            biased;
+            used = self.feed_in_turns(input) => used,
+            never = abandon => match never {},
+        }
+    }
+
+    /// Cancels whatever the session runs, once its client has hung up.
+    pub(super) fn abandon_after<F: Future>(
+        &self,
+        hang_up: F,
+    ) -> impl Future<Output = Infallible> + use<'a, B, F> {
+        let (Front { host, debts, .. }, line, merchant) =
+            (self.front, self.seat.line.clone(), self.access.tenant());
+        async move {
             hang_up.await;
             // The session gets a new cancel after each error, and the input may hold more work.
             loop {
@@ -88,11 +104,6 @@ impl<B: Backend> Session<'_, B> {
                     line.end(CLIENT_HAS_GONE);
                 }
             }
-        };
-        tokio::select! {
-            biased;
-            used = self.feed_in_turns(input) => used,
-            never = abandon => never,
         }
     }
 

@@ -193,12 +193,12 @@ struct Session<'a, B: Backend> {
 
 #[repr(C)]
 pub struct Connection<'a, B: Backend> {
-    link: Link<'a>,
+    link: Link,
     session: Session<'a, B>,
 }
 
 impl<'a, B: Backend> Connection<'a, B> {
-    pub fn open(front: &'a Front, mut link: Link<'a>, client: Client<'a>, backend: B) -> Box<Self> {
+    pub fn open(front: &'a Front, mut link: Link, client: Client<'a>, backend: B) -> Box<Self> {
         let tenant = client.access.tenant();
         let room = || Room::new(&front.host, &front.transit, tenant.as_deref(), &client.database);
         link.room = Some(room());
@@ -268,7 +268,7 @@ impl<'a, B: Backend> Session<'a, B> {
         }
     }
 
-    async fn converse(&mut self, link: &mut Link<'_>) -> Result<std::convert::Infallible, Closed> {
+    async fn converse(&mut self, link: &mut Link) -> Result<std::convert::Infallible, Closed> {
         // Coming and going cost as much as a brief turn, and no bucket round trip spaces them out.
         if let Some(tenant) = self.access.tenant() {
             self.await_turn().await;
@@ -316,7 +316,7 @@ impl<'a, B: Backend> Session<'a, B> {
     }
 
     /// Waits for the client, for as long as its timeout and a draining node allow.
-    async fn receive(&mut self, link: &mut Link<'_>) -> Result<(), Closed> {
+    async fn receive(&mut self, link: &mut Link) -> Result<(), Closed> {
         let in_transaction = self.block.is_begun() || self.copying.is_some();
         let idle_timeout = in_transaction.then(|| self.idle_limit()).flatten();
         let (Front { host, debts, .. }, merchant) = (self.front, self.access.tenant());

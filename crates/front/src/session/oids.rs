@@ -121,15 +121,20 @@ impl Origins {
                 && let Some(moved) = oids::of_type(relation, database)
             {
                 Arc::make_mut(columns)[at].source = Some((moved, number));
-                if !self.described_tables.contains(&moved) {
-                    self.described_tables.rotate_right(1);
-                    self.described_tables[0] = moved;
-                }
-                if self.described[0].as_ref() != Some(database) {
-                    self.described.rotate_right(1);
-                    self.described[0] = Some(database.clone());
-                }
+                self.note_table(database, moved);
             }
+        }
+    }
+
+    /// A result has named one of this database's tables by this oid.
+    pub fn note_table(&mut self, database: &Arc<str>, moved: u32) {
+        if !self.described_tables.contains(&moved) {
+            self.described_tables.rotate_right(1);
+            self.described_tables[0] = moved;
+        }
+        if self.described[0].as_ref() != Some(database) {
+            self.described.rotate_right(1);
+            self.described[0] = Some(database.clone());
         }
     }
 

@@ -20,6 +20,7 @@ use super::{
     transaction::Status,
     view::Reading,
 };
+pub use crate::form::Describe;
 use crate::{Backend, Outcome, Routed, limits::Limit, roles};
 
 /// Each takes some 300 bytes here besides its text and arguments.
@@ -54,14 +55,6 @@ pub enum Reply {
     Role(Box<str>),
     /// The same, for a ROLLBACK TO that the session has run ahead through. Later cursors than this end with it.
     RolledBack(PortalId),
-}
-
-#[derive(Clone)]
-pub enum Describe {
-    No,
-    /// In a simple query, the columns are described if there are any.
-    IfAny,
-    Asked,
 }
 
 /// An Execute.
@@ -485,9 +478,8 @@ impl<B: Backend> Session<'_, B> {
                 self.block.guesses.push(Arc::downgrade(prepared));
             }
         }
-        match (describe, answer.columns.as_deref()) {
-            (Describe::No, _) | (Describe::IfAny, None) => {}
-            (Describe::IfAny | Describe::Asked, columns) => self.replies.columns(columns, &formats),
+        if describe.wants(&answer) {
+            self.replies.columns(answer.columns.as_deref(), &formats);
         }
         let fetch = fetch.filter(|_| answer.columns.is_some());
         if let Some(Fetch { portal, limit: Some(limit), .. }) = fetch {

@@ -18,6 +18,7 @@ use super::{
 };
 use crate::{
     Backend, Routed,
+    form::Blank,
     limits::Limit,
     wire::{Fields, Frame, Object, Replies},
 };
@@ -29,7 +30,7 @@ const MOST_STATEMENTS: usize = 32;
 /// What is left to do if the transaction commits.
 #[derive(Default)]
 pub struct Script {
-    /// All the replies but the statements' answers.
+    /// All the replies, with a [`Blank`] for each statement's answer.
     pub replies: Replies,
     pub gaps: Vec<Gap>,
     pub has_closed: bool,
@@ -47,11 +48,26 @@ pub struct Gap {
     pub fetch: Option<Box<Fetch>>,
 }
 
+impl Script {
+    /// Makes its replies a [form](crate::form). Returns whether one database's owner could fill that in.
+    fn write_blanks(&mut self) -> bool {
+        for Gap { at, describe, fetch, .. } in &self.gaps {
+            let blank = Blank { describe: *describe, wants_types: fetch.is_some() };
+            self.replies.bytes[*at..][..Blank::BYTES].copy_from_slice(&blank.to_bytes());
+        }
+
+        let is_whole = |gap: &Gap| gap.fetch.as_ref().is_none_or(|fetch| fetch.limit.is_none());
+        self.gaps.iter().all(|gap| gap.database == self.gaps[0].database && is_whole(gap))
+    }
+}
+
 pub struct Plain {
     pub statements: Vec<Routed>,
     pub time: Allowance,
     /// Of the input.
     pub bytes: usize,
+    /// Its owner may write the replies.
+    pub has_form: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -94,7 +110,12 @@ impl<B: Backend> Session<'_, B> {
         script.gaps.clear();
         script.parsed.clear();
         (script.has_closed, script.ends_unnamed) = (false, false);
-        let mut plain = Plain { statements: Vec::with_capacity(4), time: Allowance::default(), bytes: 0 };
+        let mut plain = Plain {
+            statements: Vec::with_capacity(4),
+            time: Allowance::default(),
+            bytes: 0,
+            has_form: false,
+        };
         let (input, now) = (&input[..input.len().min(MOST_BYTES)], self.now());
         // Drivers make room in their caches first. That cannot fail, and a second reading finds nothing left to do.
         while let Some(close) = Frame::first(&input[plain.bytes..]).filter(|frame| frame.tag == b'C')
@@ -144,6 +165,7 @@ impl<'r, B: Backend> Reader<'r, '_, B> {
             only.statement.let_pause();
         }
         self.script.replies.ready(b'I');
+        self.plain.has_form = self.script.write_blanks();
         Some(())
     }
 
@@ -311,6 +333,7 @@ impl<'r, B: Backend> Reader<'r, '_, B> {
             return None;
         }
         let gap = Gap { at: self.script.replies.bytes.len(), database, describe, formats, fetch: None };
+        self.script.replies.put(&[0; Blank::BYTES]);
         Some((routed, self.script.gaps.push_mut(gap)))
     }
 }

@@ -143,11 +143,16 @@ impl Prepared {
 
     /// Only the first call sets them. What a later one reports has been checked against them.
     pub fn fix_types(&self, parameters: Box<[u32]>, columns: Option<&[Column]>, may_be_outdated: bool) {
-        self.types.get_or_init(|| Types {
-            parameters,
-            columns: columns.map(Column::fingerprint),
-            is_guess: self.declared.contains(&0).into(),
-        });
+        self.fix_types_by_fingerprint(parameters, columns.map(Column::fingerprint), may_be_outdated);
+    }
+
+    pub fn fix_types_by_fingerprint(
+        &self,
+        parameters: Box<[u32]>,
+        columns: Option<u64>,
+        may_be_outdated: bool,
+    ) {
+        self.types.get_or_init(|| Types { parameters, columns, is_guess: self.declared.contains(&0).into() });
         if !may_be_outdated {
             self.confirm_types();
         }

@@ -292,7 +292,7 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// Runs the stream that START_REPLICATION has left, until it ends.
-    pub(super) async fn stream_changes(&mut self, link: &mut Link<'_>) -> Result<(), Closed> {
+    pub(super) async fn stream_changes(&mut self, link: &mut Link) -> Result<(), Closed> {
         let (mut feed, mut stream) = *self.replication.stream.take().expect("a stream has been started");
         let Err(end) = self.pump(&mut *feed, &mut stream, link).await;
         self.backend.begin_request();
@@ -318,7 +318,7 @@ impl<B: Backend> Session<'_, B> {
         &mut self,
         feed: &mut dyn Feed,
         stream: &mut Stream,
-        link: &mut Link<'_>,
+        link: &mut Link,
     ) -> Result<std::convert::Infallible, End> {
         let (host, mut waits) = (&self.front.host, false);
         loop {
@@ -419,7 +419,7 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// Hears what the consumer has said, does what is due, and sends the replies so far.
-    async fn attend(&mut self, stream: &mut Stream, link: &mut Link<'_>) -> Result<(), End> {
+    async fn attend(&mut self, stream: &mut Stream, link: &mut Link) -> Result<(), End> {
         let host = &self.front.host;
         self.hear_consumer(stream, link)?;
         self.seat.line.ended.get().cloned().map_or(Ok(()), |why| Err(End::Closed(why.into())))?;
@@ -449,7 +449,7 @@ impl<B: Backend> Session<'_, B> {
         Ok(host.timeout(SILENCE, link.send(&mut self.replies)).await.unwrap_or(Err(Closed::Quietly))?)
     }
 
-    fn hear_consumer(&mut self, stream: &mut Stream, link: &mut Link<'_>) -> Result<(), End> {
+    fn hear_consumer(&mut self, stream: &mut Stream, link: &mut Link) -> Result<(), End> {
         link.receive(&self.cancel, || false, || {}).now_or_never().transpose()?;
         while let Some(frame) = { Frame::first(link.due()) } {
             let (tag, size) = (frame.tag, frame.size());

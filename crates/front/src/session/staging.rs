@@ -79,7 +79,7 @@ impl<B: Backend> Session<'_, B> {
             slice.push(self.aside(stage, statement));
         }
         self.check_may_stage().await?;
-        match self.backend.launch(slice.clone(), None).await {
+        match self.backend.launch(slice.clone(), None, None).await {
             Some(flight) => stage.under_way.push_back((slice, flight)),
             None => stage.held_back.extend(slice),
         }

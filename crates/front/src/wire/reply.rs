@@ -173,12 +173,17 @@ impl Replies {
 
     /// RowDescription, or NoData.
     pub fn columns(&mut self, columns: Option<&[Column]>, formats: &Formats) {
+        self.columns_of(columns, formats, |relation| relation);
+    }
+
+    /// The same, for a client that knows their tables by `shown` oids.
+    pub fn columns_of(&mut self, columns: Option<&[Column]>, formats: &Formats, shown: impl Fn(u32) -> u32) {
         let Some(columns) = columns else { return self.empty(b'n') };
         self.message(b'T', |body| {
             body.put_u16(columns.len() as u16);
             for (index, column) in columns.iter().enumerate() {
                 put_text(body, &column.name);
-                let (relation, number) = column.source.unwrap_or_default();
+                let (relation, number) = column.source.map_or((0, 0), |it| (shown(it.0), it.1));
                 body.put_u32(relation);
                 body.put_i16(number);
                 body.put_u32(column.shown_oid());

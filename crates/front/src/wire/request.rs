@@ -72,7 +72,7 @@ impl<'a> Fields<'a> {
         self.0.split_off(..length).ok_or_else(malformed)
     }
 
-    fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
+    pub fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
         let (bytes, rest) = self.0.split_first_chunk().ok_or_else(malformed)?;
         self.0 = rest;
         Ok(*bytes)

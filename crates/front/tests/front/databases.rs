@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use front::{Backend, Cancel, Ending, Outcome, Routed, Transaction};
+use front::{Backend, Cancel, Direct, Ending, Outcome, Routed, Transaction};
 use futures::{FutureExt, future::BoxFuture};
 use pages::Image;
 use parking_lot::Mutex;
@@ -65,6 +65,7 @@ struct Shared {
     calls: Mutex<Vec<String>>,
     calls_of_duties: Mutex<usize>,
     launches: Mutex<usize>,
+    filled: Mutex<usize>,
     outage: Mutex<Option<Outage>>,
     /// With how many calls are to pass first.
     fault: Mutex<Option<(usize, Fault)>>,
@@ -119,6 +120,11 @@ impl Databases {
     /// Each would cost a bucket round trip. Hints are not among them.
     pub fn calls_of_duties(&self) -> usize {
         *self.0.calls_of_duties.lock()
+    }
+
+    /// How many launches were answered through their sockets.
+    pub fn filled(&self) -> usize {
+        *self.0.filled.lock()
     }
 
     pub fn launches(&self) -> usize {
@@ -242,11 +248,41 @@ impl Backend for Databases {
     type Transaction = Overlay;
     type Flight = (BoxFuture<'static, Outcome>, Cancel);
 
-    async fn launch(&mut self, statements: Vec<Routed>, _: Option<Duration>) -> Option<Self::Flight> {
+    async fn launch(
+        &mut self,
+        statements: Vec<Routed>,
+        _: Option<Duration>,
+        direct: Option<Direct<'_>>,
+    ) -> Option<Self::Flight> {
         *self.0.launches.lock() += 1;
         let (mut this, cancel) = (self.clone(), Cancel::default());
         let own = cancel.clone();
-        Some((async move { this.whole(statements, Ending::Commit, &own).await }.boxed(), cancel))
+        let Some(Direct { form, loan }) = direct else {
+            return Some((async move { this.whole(statements, Ending::Commit, &own).await }.boxed(), cancel));
+        };
+        let form = form.to_vec();
+        tokio::spawn(async move {
+            let outcome = this.whole(statements.clone(), Ending::Commit, &own).await;
+            let answered = statements.iter().map(|it| &it.statement).zip(&outcome.answers);
+            let is_whole = outcome.error.is_none() && outcome.effects.is_none();
+            match is_whole.then(|| front::fill(&form, &statements[0].database, answered)).flatten() {
+                Some(filled) => {
+                    *this.0.filled.lock() += 1;
+                    loan.send(&filled, host::Host::real().wall_micros());
+                }
+                None => loan.give_back(Box::new(outcome)),
+            }
+        });
+        Some((std::future::pending().boxed(), cancel))
+    }
+
+    async fn attend(&mut self, (_, own): &mut Self::Flight, cancel: &Cancel) {
+        own.set(cancel.wait().await.clone()).unwrap();
+        std::future::pending().await
+    }
+
+    fn take_back(&mut self, (call, _): &mut Self::Flight, letter: front::Letter) {
+        *call = std::future::ready(*letter.downcast().unwrap()).boxed();
     }
 
     fn poll_flight(&mut self, (call, _): &mut Self::Flight, context: &mut Context) -> Poll<Option<Outcome>> {

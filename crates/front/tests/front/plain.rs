@@ -150,6 +150,8 @@ async fn a_plain_request_gives_the_same_bytes_and_stores_the_same_rows() {
         }
         let launches = server.databases.launches();
         assert!(launches > rounds / 4, "only {launches} were plain");
+        let filled = server.databases.filled();
+        assert!(filled > launches / 8, "only {filled} of {launches} filled a form");
         for rows in [ROWS.replace('?', "1"), ROWS.replace('?', "2")] {
             let mut wires = [server.connect().await, other.connect().await];
             for wire in &mut wires {

@@ -9,10 +9,18 @@
 //! Merchants take turns, and the one with most waiting is refused first. The platform's transactions keep their
 //! order of arrival, or its busiest databases would do all the waiting in every burst.
 //!
+//! A batch of transactions is one task, so it counts as many while it is [`Queued`], and waits here as many.
+//!
 //! Each stage has a queue of its own. A node that is swamped by one of its shards must still
 //! forward its own clients' work, and one that is swamped by clients must still serve its shards.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -60,8 +68,22 @@ impl Stage {
 
 #[derive(Default)]
 pub struct Admission {
-    queues: [Mutex<FairQueue<()>>; 2],
+    queues: [Mutex<FairQueue<Option<Queued>>>; 2],
     knocked: Notify,
+    /// The transactions of all batches that are ready to run.
+    queued: Arc<AtomicUsize>,
+}
+
+/// Counts a batch's transactions towards the backlog, until it is dropped.
+pub struct Queued {
+    all: Arc<AtomicUsize>,
+    count: usize,
+}
+
+impl Drop for Queued {
+    fn drop(&mut self) {
+        self.all.fetch_sub(self.count, Relaxed);
+    }
 }
 
 /// What the task that serves a queue remembers of it.
@@ -69,12 +91,29 @@ pub struct Admission {
 struct Watch {
     formed_at: Option<Instant>,
     swept_at: Instant,
+    /// Those that are due. A batch is refused whole, which may be some too many.
+    refusals: isize,
 }
 
 impl Admission {
     /// Whether a transaction may begin without waiting.
     pub fn is_open(&self, host: &Host, stage: Stage) -> bool {
-        host.backlog() <= BEHIND && self.queues[stage as usize].lock().is_empty()
+        !self.is_behind(host) && self.queues[stage as usize].lock().is_empty()
+    }
+
+    fn is_behind(&self, host: &Host) -> bool {
+        host.backlog() + self.queued.load(Relaxed) / host.threads() > BEHIND
+    }
+
+    /// For a batch that is about to become a task.
+    pub fn queue(&self, count: usize) -> Queued {
+        self.queued.fetch_add(count, Relaxed);
+        Queued { all: self.queued.clone(), count }
+    }
+
+    /// Waits until so many of the platform's transactions may begin on their shards, and returns whether they may.
+    pub async fn admit_batch(&self, host: &Host, count: usize) -> bool {
+        (&mut self.join_as(count, Stage::Shards, None, host.now()).admitted).await.is_ok()
     }
 
     /// Returns whether the transaction may begin. The queue bounds the wait, so it needs no timer.
@@ -85,8 +124,18 @@ impl Admission {
         (&mut self.join(stage, merchant, host.now()).admitted).await.is_ok()
     }
 
-    fn join(&self, stage: Stage, merchant: Option<&Arc<str>>, now: Instant) -> Place<'_, ()> {
-        let place = FairQueue::join(&self.queues[stage as usize], merchant, 1, now);
+    fn join(&self, stage: Stage, merchant: Option<&Arc<str>>, now: Instant) -> Place<'_, Option<Queued>> {
+        self.join_as(1, stage, merchant, now)
+    }
+
+    fn join_as(
+        &self,
+        count: usize,
+        stage: Stage,
+        merchant: Option<&Arc<str>>,
+        now: Instant,
+    ) -> Place<'_, Option<Queued>> {
+        let place = FairQueue::join(&self.queues[stage as usize], merchant, count, now);
         self.knocked.notify_one();
         place
     }
@@ -94,7 +143,7 @@ impl Admission {
     pub async fn serve_queues(self: Arc<Self>, host: Host) {
         let mut watches = <[Watch; 2]>::default();
         loop {
-            let (is_behind, now) = (host.backlog() > BEHIND, host.now());
+            let (is_behind, now) = (self.is_behind(&host), host.now());
             let serve = |stage| self.serve(stage, &mut watches[stage as usize], is_behind, now);
             match [Stage::Clients, Stage::Shards].map(serve).contains(&true) {
                 true => give_way().await,
@@ -111,12 +160,18 @@ impl Admission {
             queue.refuse_all(|waiter| now - waiter.since > stage.longest_wait());
         }
         let (is_standing, mut is_slow) = (now - *watch.formed_at.get_or_insert(now) > BURST, false);
-        for waiter in queue.serve(|_| true).take(if is_behind { 0 } else { stage.batch() }) {
-            is_slow |= now - waiter.since > SHORT_WAIT;
-            let _ = waiter.admit.send(());
+        let mut room = if is_behind { 0 } else { stage.batch() };
+        while room > 0
+            && let Some(waiter) = queue.serve(|_| true).next()
+        {
+            (room, is_slow) = (room.saturating_sub(waiter.cost), is_slow || now - waiter.since > SHORT_WAIT);
+            let _ = waiter.admit.send((waiter.cost > 1).then(|| self.queue(waiter.cost)));
         }
         if is_standing && is_slow {
-            (0..EARLY_REFUSALS).for_each(|_| queue.refuse_last());
+            watch.refusals += EARLY_REFUSALS as isize;
+            while watch.refusals > 0 {
+                watch.refusals -= queue.refuse_last().map_or(watch.refusals, |cost| cost as isize);
+            }
         }
         watch.formed_at.take_if(|_| queue.is_empty());
         !queue.is_empty()
@@ -129,7 +184,7 @@ mod tests {
 
     use super::*;
 
-    fn refused(crowd: &mut [Place<()>]) -> usize {
+    fn refused(crowd: &mut [Place<Option<Queued>>]) -> usize {
         let errors = crowd.iter_mut().filter_map(|it| it.admitted.try_recv().err());
         errors.filter(|it| *it == TryRecvError::Closed).count()
     }
@@ -143,7 +198,7 @@ mod tests {
         let mut others = [Some("modest"), None, None, None].map(join);
 
         assert!(admission.serve(Stage::Shards, watch, true, start));
-        assert_eq!(flood[0].admitted.try_recv(), Err(TryRecvError::Empty));
+        assert_eq!(flood[0].admitted.try_recv().err(), Some(TryRecvError::Empty));
         assert!(admission.serve(Stage::Shards, watch, false, start));
         assert!(others.iter_mut().all(|it| it.admitted.try_recv().is_ok()));
         assert!(!admission.serve(Stage::Shards, watch, false, start + 2 * BURST));

@@ -15,7 +15,7 @@ mod under_way;
 
 use std::{future::poll_fn, task::Poll};
 
-pub use admission::{Admission, Stage};
+pub use admission::{Admission, Queued, Stage};
 pub use debts::Debts;
 pub use queue::FairQueue;
 pub use threads::{TenantThreads, Thread};

@@ -79,9 +79,11 @@ impl<T> FairQueue<T> {
         })
     }
 
-    /// Refuses the newest work of the tenant that has most waiting.
-    pub fn refuse_last(&mut self) {
-        self.waiters.pop_last().inspect(|(_, waiter)| waiter.refund(&mut self.ends));
+    /// Refuses the newest work of the tenant that has most waiting, and returns its cost.
+    pub fn refuse_last(&mut self) -> Option<usize> {
+        let (_, waiter) = self.waiters.pop_last()?;
+        waiter.refund(&mut self.ends);
+        Some(waiter.cost)
     }
 
     pub fn refuse_all(&mut self, is_refused: impl Fn(&Waiter<T>) -> bool) {

@@ -40,8 +40,11 @@ impl Incarnation {
         );
         let written = if parts.len() > 1 { self.local.write_merged(&shard, &parts) } else { Vec::new() };
         let (is_cut_short, mut queued) = (written.len() < parts.len().max(2), queued.into_iter());
-        for ((results, awaited), (_, caller, _)) in written.into_iter().zip(&mut queued) {
-            self.parking.park(shard.clone(), results, awaited, caller);
+        for ((results, awaited), (request, caller, _)) in written.into_iter().zip(&mut queued) {
+            let Request::Owner { task: Task::Run(part, _), .. } = &request else {
+                unreachable!("it has been merged")
+            };
+            self.parking.park(shard.clone(), part, results, awaited, caller);
         }
         let alone = is_cut_short.then(|| queued.next()).flatten();
         self.lanes.put_back(id, queued);
@@ -58,6 +61,6 @@ impl Incarnation {
         let Request::Owner { task: task @ Task::Run(part, Goal::Commit), .. } = request else { return None };
         let is_wanted = !caller.cancel.initialized() && now - *came <= LOCK_PATIENCE;
         let has_leapt = task.dated().is_some_and(|date| self.shared.clock.is_beyond_us(date));
-        (is_wanted && is_open && !has_leapt).then_some(part)
+        (is_wanted && (is_open || caller.is_admitted) && !has_leapt).then_some(part)
     }
 }

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use front::{Backend, Cancel, Ending, Inquiry, Outcome, Report, Routed, Transaction};
+use front::{Backend, Cancel, Direct, Ending, Inquiry, Letter, Outcome, Report, Routed, Transaction};
 use futures::{FutureExt, future::join_all};
 use host::Stage;
 use pages::Image;
@@ -20,7 +20,7 @@ use sql::{ALWAYS_THERE, Description, Effect, RunOptions};
 use values::{SqlError, SqlState};
 
 use super::{
-    flight::Flight, interactive::Interactive, past::moment_of, patience::Patience,
+    flight::Flight, interactive::Interactive, overdue, past::moment_of, patience::Patience,
     reservations::Reservations, slices, tries::Tries,
 };
 use crate::{
@@ -124,9 +124,7 @@ impl Client {
             if has_deadline {
                 cancel.wait().await;
             }
-            // Every wait on a request's path has a bound, and this is the net under them. Work that has been told
-            // to stop has at most three of them left, unless it is a commit whose upload is crossing a narrow link.
-            self.node.shared.host.sleep(ANSWER_DEADLINE * if may_commit { 60 } else { 3 }).await;
+            overdue::give_up(&self.node.shared, shard, may_commit).await
         };
         // A step may have changed its pin, so its transaction sends it again.
         let patience = self.patience().filter(|_| !matches!(task, Task::Step { .. }));
@@ -136,16 +134,9 @@ impl Client {
         };
         tokio::select! {
             biased;
-            reply = tries => return reply.map_err(|refusal| refusal.at(shard)),
-            () = overdue => {}
+            reply = tries => reply.map_err(|refusal| refusal.at(shard)),
+            refusal = overdue => Err(refusal),
         }
-        tracing::warn!(database = %shard, "gave up a request that is overdue");
-        self.node.shared.metrics.overdue_requests.inc();
-        Err(if may_commit {
-            Refusal::unknown(Cause::Overdue)
-        } else {
-            Refusal::from(Cause::Overdue).at(shard)
-        })
     }
 
     async fn insist(
@@ -452,12 +443,30 @@ impl Backend for Client {
         self.is_patient.store(is_patient, Relaxed);
     }
 
-    async fn launch(&mut self, statements: Vec<Routed>, time: Option<Duration>) -> Option<Flight> {
+    async fn launch(
+        &mut self,
+        statements: Vec<Routed>,
+        time: Option<Duration>,
+        direct: Option<Direct<'_>>,
+    ) -> Option<Flight> {
         let mut draft = Draft::default();
         draft.add(statements);
         let plan = draft.plan(Goal::Commit);
-        Flight::launch(self.sender_of_changes().ok()?, self.writers.promoted(&plan).unwrap_or(plan), time)
-            .await
+        Flight::launch(
+            self.sender_of_changes().ok()?,
+            self.writers.promoted(&plan).unwrap_or(plan),
+            time,
+            direct,
+        )
+        .await
+    }
+
+    async fn attend(&mut self, flight: &mut Flight, cancel: &Cancel) {
+        flight.attend(cancel).await;
+    }
+
+    fn take_back(&mut self, flight: &mut Flight, letter: Letter) {
+        flight.take_back(letter);
     }
 
     fn poll_flight(&mut self, flight: &mut Flight, context: &mut Context) -> Poll<Option<Outcome>> {

@@ -10,6 +10,7 @@ mod groups;
 pub mod interactive;
 mod listener;
 pub mod numbers;
+mod overdue;
 pub mod pacing;
 pub mod past;
 mod patience;

@@ -6,20 +6,24 @@ use std::{
     time::Duration,
 };
 
-use front::Cancel;
+use bytes::Bytes;
+use front::{Cancel, Loan};
 use futures::{FutureExt, future::BoxFuture};
-use host::Host;
+use host::{Counted, Host, Instant};
 use sql::Reservation;
 use tokio::sync::oneshot;
 
 use super::{
+    batch::{Batch, Bundle, Gathering, Replies},
     channel::{Frame, Haste, Outbox},
     incoming::Incoming,
     large::Large,
+    loopback::Loopback,
     message::{Load, Notice, Reply, Request, Response},
     plan::Heat,
     refusal::Refusal,
 };
+use crate::proof::Proof;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CallError {
@@ -41,6 +45,12 @@ pub trait Handler: Send + Sync {
     /// The future is boxed because a coordinator calls its own node.
     fn handle(&self, request: Request, cancel: Option<Cancel>) -> BoxFuture<'_, Response>;
 
+    /// Responds to each entry in due course.
+    fn serve_batch(self: Arc<Self>, batch: Batch, origin: Origin);
+
+    /// For the replies to our own batches.
+    fn deliver(self: Arc<Self>, recipients: Vec<Recipient>, bundle: Bundle);
+
     fn notice(&self, notice: Notice);
 
     fn load(&self) -> Load;
@@ -55,11 +65,13 @@ pub enum Returned {
 pub enum Waiting {
     Task(oneshot::Sender<Returned>),
     Callback(Callback),
+    Socket(Recipient),
 }
 
 impl Waiting {
     pub fn give(self, returned: Returned) {
         match (self, returned) {
+            (Self::Socket(recipient), returned) => recipient.hand_over(returned),
             (Self::Task(task), returned) => drop(task.send(returned)),
             (Self::Callback(callback), Returned::Whole(response)) => callback.call(Ok(response)),
             (Self::Callback(callback), Returned::InPieces(_)) => callback.call(Err(CallError::NoRoom)),
@@ -98,22 +110,119 @@ pub struct Accepted {
     pub incoming: Arc<Incoming>,
 }
 
+impl Accepted {
+    fn respond(&self, call: u64, tenant: Option<Arc<str>>, response: Response) {
+        let Self { host, outbox, incoming } = self;
+        if matches!(response.result, Ok(Reply::Changes(_))) {
+            outbox.send_and_keep(Frame::Return(call, response));
+        } else {
+            outbox.send_for(host, call, tenant, Haste::Urgent, Frame::Return(call, response));
+        }
+        incoming.close(call);
+    }
+}
+
+/// Where a batch has come from.
+#[derive(Clone)]
+pub enum Origin {
+    Here(Arc<Loopback>),
+    Peer(Arc<Accepted>),
+}
+
+impl Origin {
+    pub fn incoming(&self) -> &Incoming {
+        match self {
+            Self::Here(loopback) => &loopback.incoming,
+            Self::Peer(connection) => &connection.incoming,
+        }
+    }
+
+    fn respond(&self, call: u64, tenant: Option<Arc<str>>, response: Response) {
+        match self {
+            Self::Here(loopback) => {
+                loopback.respond(call, Returned::Whole(response));
+                loopback.incoming.close(call);
+            }
+            Self::Peer(connection) => connection.respond(call, tenant, response),
+        }
+    }
+}
+
+/// How the caller of a batch's entry would like to be answered.
+pub struct Form {
+    pub bytes: Bytes,
+    /// What it takes the shard's to be.
+    pub heat: Heat,
+}
+
+/// The callee's end of a batch's entry, once its form has been filled. No cancel reaches it.
+pub struct Addressee {
+    origin: Origin,
+    call: u64,
+}
+
+impl Addressee {
+    pub fn send(self, proof: Proof, replies: Replies) {
+        let add = |open: &mut Gathering| open.add_replies(self.call, proof, replies);
+        match &self.origin {
+            Origin::Here(loopback) => loopback.gather(add),
+            Origin::Peer(connection) => connection.outbox.gather(Haste::Urgent, add),
+        }
+    }
+
+    pub fn refuse(self, refusal: Refusal) {
+        self.origin.respond(self.call, None, Response { result: Err(refusal), heat: None });
+    }
+
+    /// Lets cancels reach it again, and any that has come meanwhile.
+    pub fn listen(&self) -> Cancel {
+        self.origin.incoming().open_late(self.call)
+    }
+
+    pub fn stop_listening(&self) {
+        self.origin.incoming().close(self.call);
+    }
+}
+
+/// The caller's end of a batch's entry. If it is dropped, the call is lost.
+pub struct Recipient {
+    pub loan: Loan,
+    pub counted: Option<Box<Counted>>,
+    pub may_write: bool,
+    pub asked_at: Instant,
+}
+
+/// What a recipient's flight gets in place of replies.
+pub struct Letter {
+    pub returned: Returned,
+    pub counted: Option<Box<Counted>>,
+}
+
+impl Recipient {
+    pub fn hand_over(self, returned: Returned) {
+        self.loan.give_back(Box::new(Letter { returned, counted: self.counted }));
+    }
+}
+
 /// The callee's end.
 pub struct Caller {
     pub cancel: Cancel,
     /// For a large request, until it has its response.
     pub room: Option<Box<Reservation>>,
+    /// Its batch has been, as a whole.
+    pub is_admitted: bool,
     way: Way,
 }
 
 enum Way {
     Here(Waiting),
     Peer { connection: Arc<Accepted>, call: u64, tenant: Option<Arc<str>> },
+    Batched { origin: Origin, call: u64, tenant: Arc<str>, form: Box<Form> },
 }
 
 impl Caller {
     pub fn here(cancel: Cancel, waiting: Waiting) -> Self {
-        Self { cancel, room: None, way: Way::Here(waiting) }
+        Self { cancel, room: None, is_admitted: false, way: Way::Here(waiting) }
     }
 
     /// The `tenant` pays for a large response.
@@ -121,8 +230,25 @@ impl Caller {
         Self {
             cancel: connection.incoming.open(call),
             room: None,
+            is_admitted: false,
             way: Way::Peer { connection: connection.clone(), call, tenant },
         }
+    }
+
+    pub fn batched(origin: &Origin, call: u64, tenant: Arc<str>, form: Form) -> Self {
+        let way = Way::Batched { origin: origin.clone(), call, tenant, form: Box::new(form) };
+        Self { cancel: origin.incoming().open_late(call), room: None, is_admitted: false, way }
+    }
+
+    pub fn form(&self) -> Option<&Form> {
+        if let Way::Batched { form, .. } = &self.way { Some(form) } else { None }
+    }
+
+    /// For one that has a form. It frees all else now, while that is in the processor's cache.
+    pub fn into_addressee(self) -> Addressee {
+        let Way::Batched { origin, call, .. } = self.way else { unreachable!("it has a form") };
+        origin.incoming().set_aside(call);
+        Addressee { origin, call }
     }
 
     /// Frees what only a large response would need.
@@ -139,15 +265,23 @@ impl Caller {
     pub fn respond(self, response: Response) {
         match self.way {
             Way::Here(waiting) => waiting.give(Returned::Whole(response)),
-            Way::Peer { connection, call, tenant } => {
-                let Accepted { host, outbox, incoming } = &*connection;
-                if matches!(response.result, Ok(Reply::Changes(_))) {
-                    outbox.send_and_keep(Frame::Return(call, response));
-                } else {
-                    outbox.send_for(host, call, tenant, Haste::Urgent, Frame::Return(call, response));
-                }
-                incoming.close(call);
-            }
+            Way::Peer { connection, call, tenant } => connection.respond(call, tenant, response),
+            Way::Batched { origin, call, tenant, .. } => origin.respond(call, Some(tenant), response),
+        }
+    }
+}
+
+/// Reaches the callee of a batch's entry.
+pub enum Submitted {
+    Here(Arc<Loopback>, u64),
+    Peer(Arc<Outbox>, u64),
+}
+
+impl Submitted {
+    pub fn cancel(&self) {
+        match self {
+            Self::Here(loopback, call) => loopback.incoming.cancel(*call),
+            Self::Peer(outbox, call) => outbox.send(&Frame::Cancel(*call)),
         }
     }
 }
@@ -186,6 +320,18 @@ impl Asked {
         call: Option<(Arc<Outbox>, u64)>,
     ) -> Self {
         Self { returned, sent, callee: call.map(|(outbox, call)| Callee::Peer(outbox, call)) }
+    }
+
+    pub fn ended(returned: Returned) -> Self {
+        Self { returned: Self::kept(Some(returned)), sent: None, callee: None }
+    }
+
+    fn kept(returned: Option<Returned>) -> oneshot::Receiver<Returned> {
+        let (keep, kept) = oneshot::channel();
+        if let Some(returned) = returned {
+            let _ = keep.send(returned);
+        }
+        kept
     }
 
     /// The callee is told to stop once `cancel` is set. It responds all the same, because only it knows whether
@@ -233,9 +379,7 @@ impl Asked {
                 result => Ok(Returned::Whole(Response { result, heat })),
             };
         }
-        let keep;
-        (keep, self.returned) = oneshot::channel();
-        returned.map(|returned| drop(keep.send(returned))).ok();
+        self.returned = Self::kept(returned.ok());
         Poll::Ready(None)
     }
 

@@ -16,7 +16,7 @@ use bucket::format;
 use bytes::{Buf, Bytes, BytesMut};
 use front::UNCOUNTED_BYTES;
 use host::{Host, Instant};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use protocol::{Beat, Clock, IncarnationId, Timestamp};
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -25,6 +25,7 @@ use tokio::{
 };
 
 use super::{
+    batch::{Batch, Bundle, Gathering, Parcel},
     large::Heading,
     message::{Load, Notice, Request, Response, Task},
 };
@@ -69,6 +70,19 @@ pub enum Frame {
     /// Announces a [large](super::large) call or return, whose encoding follows in pieces.
     Heading(Heading),
     Piece(Bytes),
+    /// Many calls. From format 14, as is the next.
+    Batch(Batch),
+    /// Many returns.
+    Bundle(Bundle),
+}
+
+impl From<Parcel> for Frame {
+    fn from(parcel: Parcel) -> Self {
+        match parcel {
+            Parcel::Batch(batch) => Self::Batch(batch),
+            Parcel::Bundle(bundle) => Self::Bundle(bundle),
+        }
+    }
 }
 
 /// Whether a frame may wait a moment for company. Only the call that begins a whole transaction may, and the end
@@ -103,6 +117,38 @@ struct Gathered {
     has_piece: bool,
     next_number: u64,
     kept: Vec<Frame>,
+    /// These become frames when they are full, or the stream is written.
+    open: Gathering,
+}
+
+impl Gathered {
+    fn is_empty(&self) -> bool {
+        self.bytes.is_empty() && self.open.is_empty()
+    }
+
+    /// Returns whether it was small enough.
+    fn append(&mut self, clock: &Clock, most_bytes: usize, frame: &Frame) -> bool {
+        self.has_piece |= matches!(frame, Frame::Piece(_));
+        let (numbered, start, bytes) =
+            ((self.next_number, clock.latest(), frame), self.bytes.len(), &mut self.bytes);
+        bytes.extend([0; 4]);
+        if postcard::to_io(&numbered, Bounded { end: bytes.len().saturating_add(most_bytes), bytes }).is_err()
+        {
+            assert!(most_bytes < usize::MAX, "messages serialize");
+            bytes.truncate(start);
+            return false;
+        }
+        let length = (bytes.len() - start - 4) as u32;
+        bytes[start..start + 4].copy_from_slice(&length.to_le_bytes());
+        self.next_number += 1;
+        true
+    }
+
+    fn append_all(&mut self, clock: &Clock, parcels: impl IntoIterator<Item = Parcel>) {
+        for parcel in parcels {
+            self.append(clock, usize::MAX, &parcel.into());
+        }
+    }
 }
 
 pub struct Outbox {
@@ -121,6 +167,7 @@ impl Outbox {
             haste: Haste::Urgent,
             has_piece: false,
             kept: Vec::new(),
+            open: Gathering::default(),
             next_number: 0,
         });
         let outbox = Self {
@@ -165,25 +212,28 @@ impl Outbox {
 
     fn send_within(&self, most_bytes: usize, haste: Haste, frame: &Frame) -> bool {
         let mut gathered = self.gathered.lock();
-        gathered.has_piece |= matches!(frame, Frame::Piece(_));
-        let (numbered, start, bytes) =
-            ((gathered.next_number, self.clock.latest(), frame), gathered.bytes.len(), &mut gathered.bytes);
-        bytes.extend([0; 4]);
-        if postcard::to_io(&numbered, Bounded { end: bytes.len().saturating_add(most_bytes), bytes }).is_err()
-        {
-            assert!(most_bytes < usize::MAX, "messages serialize");
-            bytes.truncate(start);
-            return false;
+        let was_empty = gathered.is_empty();
+        let is_small = gathered.append(&self.clock, most_bytes, frame);
+        if is_small {
+            self.wake_pump(gathered, was_empty, haste);
         }
-        let length = (bytes.len() - start - 4) as u32;
-        bytes[start..start + 4].copy_from_slice(&length.to_le_bytes());
-        gathered.next_number += 1;
-        if start == 0 || (haste, gathered.haste) == (Haste::Urgent, Haste::Patient) {
+        is_small
+    }
+
+    /// Adds to a batch or a bundle.
+    pub fn gather(&self, haste: Haste, add: impl FnOnce(&mut Gathering) -> Option<Parcel>) {
+        let mut gathered = self.gathered.lock();
+        let (was_empty, full) = (gathered.is_empty(), add(&mut gathered.open));
+        gathered.append_all(&self.clock, full);
+        self.wake_pump(gathered, was_empty, haste);
+    }
+
+    fn wake_pump(&self, mut gathered: MutexGuard<Gathered>, was_empty: bool, haste: Haste) {
+        if was_empty || (haste, gathered.haste) == (Haste::Urgent, Haste::Patient) {
             gathered.haste = haste;
             drop(gathered);
             self.filled.notify_one();
         }
-        true
     }
 
     /// Writes until the stream fails. Patient frames go at most once in each `beat` of the clock,
@@ -206,6 +256,8 @@ impl Outbox {
             host::give_way().await;
             let (had_piece, kept) = {
                 let mut gathered = self.gathered.lock();
+                let parcels = gathered.open.take();
+                gathered.append_all(&self.clock, parcels);
                 std::mem::swap(&mut writing, &mut gathered.bytes);
                 (std::mem::take(&mut gathered.has_piece), std::mem::take(&mut gathered.kept))
             };

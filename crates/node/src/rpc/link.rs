@@ -17,8 +17,9 @@ use protocol::IncarnationId;
 use tokio::sync::{Notify, oneshot};
 
 use super::{
-    call::{Asked, CallError, Callback, Returned, Waiting},
-    channel::{Frame, Inbox, Outbox},
+    batch::{Bundle, Encoded},
+    call::{Asked, CallError, Callback, Recipient, Returned, Submitted, Waiting},
+    channel::{Frame, Haste, Inbox, Outbox},
     crowd,
     large::Assembly,
     message::{Load, Request, Response, Task},
@@ -49,6 +50,15 @@ struct Connection {
     outbox: Arc<Outbox>,
     calls: Map<u64, Waiting>,
     route: Route,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    /// It begins a transaction, and is refused if a crowd waits for the peer already.
+    Beginning,
+    /// A step of a commit across shards.
+    Pressing,
+    Other,
 }
 
 /// When a check pings the peer.
@@ -211,19 +221,33 @@ impl Link {
         request: &Request,
         waiting: impl FnOnce() -> Waiting,
     ) -> Result<(Arc<Outbox>, u64), Duration> {
+        let purpose = match request {
+            Request::Prepare { .. } | Request::Owner { task: Task::Lock(..), .. } => Purpose::Pressing,
+            Request::Owner { task, .. } if task.begins().is_some() => Purpose::Beginning,
+            _ => Purpose::Other,
+        };
+        self.number_call(peers, purpose, waiting)
+    }
+
+    fn number_call(
+        &self,
+        peers: &Peers,
+        purpose: Purpose,
+        waiting: impl FnOnce() -> Waiting,
+    ) -> Result<(Arc<Outbox>, u64), Duration> {
         let now = peers.host.now();
         let state = &mut *self.state.lock();
         let patience = if peers.host.is_stopped() { Duration::ZERO } else { state.until_silent(now) };
         let is_unresponsive = state.silent_for(now) >= state.patience;
         let connection = state.connection.as_mut().filter(|_| !patience.is_zero()).ok_or(patience)?;
         if is_unresponsive
-            && matches!(request, Request::Owner { task, .. } if task.begins().is_some())
+            && purpose == Purpose::Beginning
             && !crowd::has_room(connection.calls.len(), || peers.shared.front.sessions())
         {
             return Err(Duration::ZERO);
         }
         state.last_call += 1;
-        if matches!(request, Request::Prepare { .. } | Request::Owner { task: Task::Lock(..), .. }) {
+        if purpose == Purpose::Pressing {
             state.pressing_call = state.last_call;
         }
         connection.calls.insert(state.last_call, waiting());
@@ -244,6 +268,13 @@ impl Link {
         };
         outbox.send_call(&peers.host, id, request, None);
         None
+    }
+
+    /// See [`Peers::submit`].
+    pub fn submit(&self, peers: &Peers, entry: &Encoded, recipient: Recipient) -> Option<Submitted> {
+        let (outbox, id) = self.number_call(peers, Purpose::Beginning, || Waiting::Socket(recipient)).ok()?;
+        outbox.gather(Haste::Patient, |open| open.add_entry(id, entry));
+        Some(Submitted::Peer(outbox, id))
     }
 
     /// See [`Peers::launch`].
@@ -454,6 +485,7 @@ impl Link {
             loop {
                 match inbox.next(|| self.heard(peers.host.now())).await? {
                     Frame::Return(id, response) => self.respond(id, Returned::Whole(response))?,
+                    Frame::Bundle(bundle) => peers.deliver(self.recipients(&bundle)?, bundle),
                     Frame::Heading(heading) => assembly.begin(heading, &peers.shared.front.transit)?,
                     Frame::Piece(piece) => {
                         if let Some(large) = assembly.add(&piece)? {
@@ -503,6 +535,19 @@ impl Link {
             self.state.lock().connection.as_mut().and_then(|connection| connection.calls.remove(&id));
         caller.ok_or(io::ErrorKind::InvalidData)?.give(returned);
         Ok(())
+    }
+
+    fn recipients(&self, bundle: &Bundle) -> io::Result<Vec<Recipient>> {
+        let mut state = self.state.lock();
+        let remove = |id| state.connection.as_mut()?.calls.remove(&id);
+        let waiting = Vec::from_iter(bundle.calls().map(remove));
+        // Dropping a callback calls it.
+        drop(state);
+        let recipient = |waiting| match waiting {
+            Some(Waiting::Socket(recipient)) => Ok(recipient),
+            _ => Err(io::ErrorKind::InvalidData.into()),
+        };
+        waiting.into_iter().map(recipient).collect()
     }
 }
 

@@ -3,6 +3,7 @@
 //! Every node keeps one link to every other, so all of them notice at once when a process dies. A call to
 //! the node itself takes the same path without the network, so no other code asks whether a shard is local.
 
+pub mod batch;
 pub mod call;
 pub mod changes;
 pub mod channel;
@@ -16,6 +17,7 @@ mod hiccups;
 pub mod incoming;
 pub mod large;
 pub mod link;
+pub mod loopback;
 pub mod message;
 pub mod news;
 pub mod peers;

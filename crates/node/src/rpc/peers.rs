@@ -16,11 +16,13 @@ use protocol::{Decisions, IncarnationId, Log, Member, Members};
 
 pub use super::call::CallError;
 use super::{
-    call::{Asked, Callback, Caller, Handler, Waiting},
+    batch::{Bundle, Entry},
+    call::{Asked, Callback, Caller, Handler, Recipient, Submitted, Waiting},
     channel::{Card, Frame},
     hiccups::Hiccups,
     incoming::Incoming,
     link::{HANG_UP_AFTER, LEAST_PATIENCE, Link, Ping, SILENT_AFTER_PATIENCES},
+    loopback::Loopback,
     message::{Load, Notice, Reply, Request, Response},
 };
 use crate::shared::{Context, Shared};
@@ -42,6 +44,7 @@ pub struct Peers {
     pub(super) members: Arc<Members>,
     decisions: Arc<Decisions>,
     handler: Weak<dyn Handler>,
+    loopback: Arc<Loopback>,
     pub(super) links: RwLock<BTreeMap<IncarnationId, Arc<Link>>>,
     /// The connections that peers have made to us.
     callers: Mutex<Vec<Weak<Incoming>>>,
@@ -59,6 +62,7 @@ impl Peers {
             log: cx.log.clone(),
             members: cx.members.clone(),
             decisions: cx.decisions.clone(),
+            loopback: Loopback::new(&cx.host, &handler),
             handler,
             links: RwLock::default(),
             callers: Mutex::default(),
@@ -126,6 +130,26 @@ impl Peers {
         match link {
             Some(link) => link.call_back(self, request, callback),
             None => Some((request, callback)),
+        }
+    }
+
+    /// Whether a node understands [batches](super::batch).
+    pub fn takes_batches(&self, node: IncarnationId) -> bool {
+        node == self.me || bucket::format::active() >= 14
+    }
+
+    /// Adds a plain request to a batch at once, or not at all.
+    pub fn submit(&self, node: IncarnationId, entry: &Entry, recipient: Recipient) -> Option<Submitted> {
+        let entry = &entry.encode();
+        match node == self.me {
+            true => Some(Submitted::Here(self.loopback.clone(), self.loopback.submit(entry, recipient))),
+            false => self.links.read().get(&node)?.submit(self, entry, recipient),
+        }
+    }
+
+    pub(super) fn deliver(&self, recipients: Vec<Recipient>, bundle: Bundle) {
+        if let Some(handler) = self.handler.upgrade() {
+            handler.deliver(recipients, bundle);
         }
     }
 

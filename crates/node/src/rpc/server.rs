@@ -8,7 +8,7 @@ use protocol::{Clock, IncarnationId, Members};
 use tokio::io::AsyncReadExt;
 
 use super::{
-    call::{Accepted, Caller, Handler},
+    call::{Accepted, Caller, Handler, Origin},
     channel::{Frame, Inbox, Outbox},
     incoming::Incoming,
     large::{Assembly, Large},
@@ -110,6 +110,9 @@ impl Server {
                         let caller = Caller::peer(&connection, id, request.tenant().cloned());
                         self.serve_call(request, time_left, caller);
                     }
+                    Frame::Batch(batch) => {
+                        self.handler.clone().serve_batch(batch, Origin::Peer(connection.clone()))
+                    }
                     Frame::Heading(heading) => assembly.begin(heading, &self.shared.front.transit)?,
                     Frame::Piece(piece) => {
                         let Some(large) = assembly.add(&piece)? else { continue };
@@ -128,7 +131,7 @@ impl Server {
                         self.members.meet(card.node, card.location, card.beat)
                     }
                     Frame::Hello(..) => {}
-                    Frame::Here(..) | Frame::Return(..) => {
+                    Frame::Here(..) | Frame::Return(..) | Frame::Bundle(_) => {
                         return Err(io::ErrorKind::InvalidData.into());
                     }
                 }

@@ -4,9 +4,13 @@
 //! left the processor's cache meanwhile, and waking it would cost more than its SQL did. So the answers that wait for
 //! one gate are a *group*, with one task and one timer. An answer leaves its group and waits alone if anything
 //! about it is unusual, or its proof is late. Either way it leaves only with the [`Proof`] of its own ticket.
+//!
+//! The answers of a [batch](crate::rpc::batch) wait as their clients' bytes, side by side in one buffer.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
+use bytes::BytesMut;
+use front::Cancel;
 use futures::{StreamExt, stream::FuturesUnordered};
 use host::{Host, give_way};
 use parking_lot::Mutex;
@@ -16,19 +20,23 @@ use crate::{
     health::Health,
     proof::{Proof, Prover},
     rpc::{
-        call::Caller,
+        batch::Replies,
+        call::{Addressee, Caller},
         message::{Reply, Response},
-        plan::{Heat, Packed, Results},
+        plan::{Heat, Packed, Part, Results},
         refusal::Refusal,
     },
     shard::{state::Shard, write::Writer},
-    shared::Context,
+    shared::{Context, Shared},
 };
 
 /// Longer than a payment that an answer depends on usually takes. Nobody in a group looks whether it has been canceled.
 const PATIENCE: Duration = Duration::from_millis(250);
 /// Freeing their old versions takes about 300 µs.
 const ADVANCED_AT_ONCE: usize = 64;
+
+/// Holds the replies of a hundred transactions.
+const BUFFER_BYTES: usize = 16 << 10;
 
 /// What an answer waits for.
 pub struct Awaited {
@@ -43,52 +51,90 @@ enum Held {
     Large(Box<Results>),
 }
 
+enum Waiting {
+    Replies(Replies, Addressee),
+    Answer(Box<(Held, Heat, Caller)>),
+}
+
 struct Parked {
-    answer: Held,
+    waiting: Waiting,
     awaited: Awaited,
     /// `None` for a read.
     shard: Option<Arc<Shard>>,
-    heat: Heat,
-    caller: Caller,
 }
 
 impl Parked {
     /// Returns the shard, if it has a version to advance to.
     fn respond(self, proof: Result<Proof, Refusal>) -> Option<Arc<Shard>> {
-        let result = proof.map(|proof| match self.answer {
-            Held::Small(packed) => Reply::Packed(proof.covers(packed)),
-            Held::Large(results) => Reply::Results(proof.covers(*results)),
-        });
-        self.caller.respond(Response { result, heat: Some(self.heat) });
+        match (self.waiting, proof) {
+            (Waiting::Replies(replies, addressee), Ok(proof)) => addressee.send(proof, replies),
+            (Waiting::Replies(_, addressee), Err(refusal)) => addressee.refuse(refusal),
+            (Waiting::Answer(answer), proof) => {
+                let (answer, heat, caller) = *answer;
+                let result = proof.map(|proof| match answer {
+                    Held::Small(packed) => Reply::Packed(proof.covers(packed)),
+                    Held::Large(results) => Reply::Results(proof.covers(*results)),
+                });
+                caller.respond(Response { result, heat: Some(heat) });
+            }
+        }
         self.shard.filter(|_| self.awaited.appended_bytes.is_some())
     }
 }
 
 pub struct Parking {
+    shared: Arc<Shared>,
     host: Host,
     health: Arc<Health>,
     prover: Arc<Prover>,
     writer: Arc<Writer>,
     /// A few for each position of the log that is in flight, the newest last.
     groups: Mutex<Vec<(Gate, Vec<Parked>)>>,
+    /// Where the next replies go.
+    buffer: Mutex<BytesMut>,
 }
 
 impl Parking {
     pub fn new(cx: &Context, health: &Arc<Health>, prover: &Arc<Prover>, writer: &Arc<Writer>) -> Arc<Self> {
         let (health, prover, writer) = (health.clone(), prover.clone(), writer.clone());
-        Arc::new(Self { host: cx.host.clone(), health, prover, writer, groups: Mutex::default() })
+        let (groups, buffer) = Default::default();
+        Arc::new(Self {
+            shared: cx.shared.clone(),
+            host: cx.host.clone(),
+            health,
+            prover,
+            writer,
+            groups,
+            buffer,
+        })
     }
 
     /// Responds to the caller once the results are proven, or cannot be.
-    pub fn park(self: &Arc<Self>, shard: Arc<Shard>, results: Results, awaited: Awaited, mut caller: Caller) {
-        let packed = Packed::of(&results).inspect(|_| caller.expect_small_response());
-        let answer = packed.map_or_else(|| Held::Large(Box::new(results)), Held::Small);
+    pub fn park(
+        self: &Arc<Self>,
+        shard: Arc<Shard>,
+        part: &Part,
+        results: Results,
+        awaited: Awaited,
+        mut caller: Caller,
+    ) {
         let is_unusual = awaited.ticket.gate.is_deferred()
             || awaited.may_write && !shard.witnessed.initialized()
             || awaited.appended_bytes > Some(sql::FREE_BYTES)
             || caller.cancel.time_left(&self.host).is_some_and(|left| left < PATIENCE);
-        let (heat, shard) = (shard.heat(), awaited.may_write.then_some(shard));
-        let parked = Parked { answer, awaited, shard, heat, caller };
+        let heat = shard.heat();
+        let waiting =
+            if !is_unusual && let Some(replies) = self.fill_form(&caller, &shard, heat, part, &results) {
+                Waiting::Replies(replies, caller.into_addressee())
+            } else {
+                let packed = Packed::of(&results).inspect(|_| caller.expect_small_response());
+                Waiting::Answer(Box::new((
+                    packed.map_or_else(|| Held::Large(Box::new(results)), Held::Small),
+                    heat,
+                    caller,
+                )))
+            };
+        let parked = Parked { waiting, shard: awaited.may_write.then_some(shard), awaited };
         if is_unusual {
             self.leave_alone(parked);
         } else if let Some(proof) = Proof::of_ticket(&parked.awaited.ticket) {
@@ -96,6 +142,35 @@ impl Parking {
         } else {
             self.join_group(parked);
         }
+    }
+
+    /// It counts the transaction too, since its session will not see the answers.
+    fn fill_form(
+        &self,
+        caller: &Caller,
+        shard: &Shard,
+        heat: Heat,
+        part: &Part,
+        results: &Results,
+    ) -> Option<Replies> {
+        let (form, Results { answers, error: None, revised: None, unanswered: None }) =
+            (caller.form()?, results)
+        else {
+            return None;
+        };
+        let filled = front::fill(&form.bytes, &shard.id.0, part.statements.iter().zip(answers))?;
+        let mut totals = sql::DatabaseTotals { commits: 1, ..Default::default() };
+        answers.iter().for_each(|answer| totals.count_rows(answer));
+        self.shared.front.totals().add(&shard.id.0, &totals);
+        let mut buffer = self.buffer.lock();
+        if buffer.capacity() < filled.len() {
+            *buffer = BytesMut::with_capacity(BUFFER_BYTES.max(filled.len()));
+        }
+        buffer.extend_from_slice(&filled);
+        Some(Replies {
+            bytes: buffer.split().freeze(),
+            heat: (form.heat != heat).then(|| Box::new((shard.id.clone(), heat))),
+        })
     }
 
     fn join_group(self: &Arc<Self>, parked: Parked) {
@@ -149,21 +224,29 @@ impl Parking {
     fn leave_alone(self: &Arc<Self>, parked: Parked) {
         let this = self.clone();
         self.host.spawn(async move {
-            let proof = this.wait_alone(&parked).await;
+            let proof = match &parked.waiting {
+                Waiting::Replies(_, addressee) => {
+                    let proof = this.wait_alone(&parked, &addressee.listen()).await;
+                    addressee.stop_listening();
+                    proof
+                }
+                Waiting::Answer(answer) => this.wait_alone(&parked, &answer.2.cancel).await,
+            };
             parked.respond(proof);
         });
     }
 
-    async fn wait_alone(&self, Parked { awaited, shard, caller, .. }: &Parked) -> Result<Proof, Refusal> {
+    async fn wait_alone(
+        &self,
+        Parked { awaited, shard, .. }: &Parked,
+        cancel: &Cancel,
+    ) -> Result<Proof, Refusal> {
         let appended = awaited.appended_bytes.is_some();
         // A read has nothing on its way. Nor need a write that appended nothing wait minutes for another's upload.
         let may_cancel = !awaited.may_write || !appended && awaited.ticket.gate.is_deferred();
         let settled = pin!(self.prover.settle(awaited.ticket.clone(), appended));
-        let proof = if may_cancel {
-            self.health.unless_canceled(&caller.cancel, settled).await?
-        } else {
-            settled.await?
-        };
+        let proof =
+            if may_cancel { self.health.unless_canceled(cancel, settled).await? } else { settled.await? };
         if let Some(shard) = shard {
             if let Some(bytes) = awaited.appended_bytes {
                 shard.advance();
