@@ -40,7 +40,7 @@ const MAX_READ_FRAMES: u16 = 128;
 /// While requests are scarce, a miss fetches this many frames, and the disk keeps them.
 const BLOCK_FRAMES: usize = 8;
 const LOOKUP_PAGES: usize = 16;
-/// One caller has no more than twice this in the disk's queue, so a lookup waits for about a millisecond behind a snapshot's.
+/// One caller has no more in the disk's queue, so a lookup waits for about a millisecond behind a snapshot's.
 const QUEUED_RECORDS: usize = 64;
 /// A run that has read this many pages is a scan, and stops marking pages as used.
 const SCAN_PAGES: u32 = 1024;
@@ -90,9 +90,6 @@ impl Contents {
         Self { root: manifest.root.clone(), pages: pages.chunks(PAGE_SIZE).map(copy_of).collect() }
     }
 }
-
-/// Where one page is stored.
-type Record = (Object, Span, PageNumber);
 
 /// Pages that one GET brings.
 struct Run {
@@ -411,12 +408,17 @@ impl Snapshot {
     ) -> Result<Vec<(Key, Page)>, PageError> {
         let records =
             runs.iter().flat_map(|run| run.pages.iter().map(|&(span, number)| (run.object, span, number)));
-        let records = Vec::from_iter(records);
+        let (records, store) = (Vec::from_iter(records), &self.shelf.store);
         let (mut found, mut lacking) = (Vec::with_capacity(records.len()), Vec::new());
-        // The disk reads one part while the one before is inflated.
-        let parts = Vec::from_iter(records.chunks(QUEUED_RECORDS).map(|part| self.read_records(part)));
-        let mut parts = stream::iter(parts).buffered(2);
-        while let Some((records, pages)) = parts.next().await {
+        for records in records.chunks(QUEUED_RECORDS) {
+            let wanted = records.iter().map(|(object, span, _)| (object.nonce, span.range())).collect();
+            let stored = store.read_records(wanted).await.unwrap_or_else(|| vec![None; records.len()]);
+            let stored = Vec::from_iter(records.iter().copied().zip(stored));
+            let inflate = |((object, _, number), bytes): ((Object, _, _), Option<_>)| {
+                frame::extract(object.nonce, bytes?, number)
+            };
+            let size = records.len() * PAGE_SIZE;
+            let pages = store.compute(size, move || Vec::from_iter(stored.into_iter().map(inflate))).await;
             for (&(object, span, number), page) in records.iter().zip(pages) {
                 match page {
                     Some(page) => {
@@ -431,17 +433,6 @@ impl Snapshot {
             found.extend(self.load_runs(self.plan(root, lacking, urgency)?, urgency).await?);
         }
         Ok(found)
-    }
-
-    /// Gives each record's page, if the disk has it.
-    async fn read_records<'r>(&self, records: &'r [Record]) -> (&'r [Record], Vec<Option<Page>>) {
-        let (store, size) = (&self.shelf.store, records.len() * PAGE_SIZE);
-        let wanted = records.iter().map(|(object, span, _)| (object.nonce, span.range())).collect();
-        let stored = store.read_records(wanted).await.unwrap_or_else(|| vec![None; records.len()]);
-        let stored = Vec::from_iter(records.iter().copied().zip(stored));
-        let inflate =
-            |((object, _, number), bytes): (Record, Option<_>)| frame::extract(object.nonce, bytes?, number);
-        (records, store.compute(size, move || Vec::from_iter(stored.into_iter().map(inflate))).await)
     }
 
     async fn load_runs(&self, mut runs: Vec<Run>, urgency: Urgency) -> Result<Vec<(Key, Page)>, PageError> {
