@@ -28,7 +28,7 @@ We expected snapshots for want of memory to end, and the cache to get the memory
 | | Shrunk | 725 | | | 5.36 | 3.4 |
 
 The snapshot must read each shrunk page again. With all rows equally busy, few pages are written twice even in a longer wait, so it uploads as much. And the cache got nothing: the changes and the patches filled the share that the pages had left, while whole pages had also served as a cache.
-So only databases that hold under 512 KiB shrink, and only once those together hold a twelfth of the memory. Larger ones get a snapshot, as before. The commits are "Shrink settled dirty pages to their patches when memory is short" and the next.
+So only databases that hold under 512 KiB shrink, and only once those together hold a twelfth of the memory. Larger ones get a snapshot, as before. The first version is b9a61672, and ec096806 narrows it.
 
 ## Many small databases
 
@@ -38,8 +38,10 @@ Here a snapshot is mostly its manifest and its requests. `scale uploads --size 6
 |---|---|---|
 | Whole | 3.51 | 164 |
 | The first version | 2.61 | 82 |
+| **Now** | 1.89 | 11 |
 
-That version took a database for as small as it could be, though its last write had not settled, and then left it until it had grown by half. Such pages now count as a gain for the next round.
+The last row is of a later build, with other changes too. With it, billing has 2.06 fetches and 3.22 reads again.
+The first version took a database for as small as it could be, though its last write had not settled, and then left it until it had grown by half. Such pages now count as a gain for the next round.
 
 ## Where it meets the rest
 

@@ -50,6 +50,8 @@ One run each on a busy machine, with development builds, on 500,000 rows of 600 
 | About 1,000 by a secondary index | 16.7 s | 14.7 s | 131 ms |
 
 A long range of a heap's key still takes a read for each row, where a clustered table takes one for five.
+A profile of 20,000 rows gave 45 µs of processor time for each: 28% in the thread that reads the disk, 30% in SQLite's, and most of the rest in inflating and caching pages.
+Reading the next 64 records while the last were inflated (6aea4c5a) took 1.04 to 1.22 s, against 0.90 to 1.37 s, at a load average of 90. So it was taken out.
 
 ## What must not see a stand-in
 
