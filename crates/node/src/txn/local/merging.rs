@@ -36,7 +36,7 @@ impl LocalTransactions {
         let tip = shard.tip(self.host.now()).ok()?;
         let Merged { transactions, change } = self.runner.run_merged(shard, &tip.state, parts)?;
         let (ticket, appended_bytes) = match change {
-            None => (tip.read(&self.log), None),
+            None => (tip.read_present(&self.log), None),
             // It would keep them all waiting for an upload, which it has not queued for.
             Some(change) if self.shared.pages.should_stage(change.delta.len()) => return None,
             Some(change) => {
