@@ -77,6 +77,8 @@ pub struct Trend {
     placed_for: BTreeMap<GroupId, u32>,
     /// Since another sequencer was last asked for.
     sequenced_for: Option<u32>,
+    /// Since a late node was last taken back because it was needed.
+    needed_for: Option<u32>,
 }
 
 fn count(so_far: u32, goes_on: bool) -> u32 {
@@ -116,15 +118,22 @@ impl Trend {
         self.absent_for = named.map(|&id| next(&self.absent_for, id, survey.node(id).is_none())).collect();
         let is_steady = |id| survey.node(id).is_none_or(|it| lateness::is_steady(survey, it));
         self.steady_for = layout.late.iter().map(|&id| next(&self.steady_for, id, is_steady(id))).collect();
-        self.placed_for.values_mut().chain(&mut self.sequenced_for).for_each(|it| *it = count(*it, true));
+        self.placed_for
+            .values_mut()
+            .chain(&mut self.sequenced_for)
+            .chain(&mut self.needed_for)
+            .for_each(|it| *it = count(*it, true));
         let moved = layout.places.iter().filter(|(group, node)| before.places.get(group) != Some(node));
         self.placed_for.extend(moved.map(|(&group, _)| (group, 0)));
     }
 
-    /// A change of sequencer is in no layout, so it would otherwise be asked for again before it shows.
+    /// Remembers what no layout shows.
     pub fn note(&mut self, plan: &Plan) {
         if plan.sequencer.is_some() {
             self.sequenced_for = Some(0);
+        }
+        if plan.reason == Reason::Needed {
+            self.needed_for = Some(0);
         }
     }
 }

@@ -412,3 +412,13 @@ fn owners_that_are_only_somewhat_late_go_one_at_a_time_if_the_rest_are_at_ease()
     assert_eq!([1, 9, 300].map(|seconds| fleet.run(seconds)), [15, 15, 14]);
     assert_eq!(fleet.late(), [4, 5]);
 }
+
+#[test]
+fn a_late_owner_that_was_needed_outlasts_a_lull() {
+    let mut fleet = Fleet { load: 8 * 30, stalls: [(3, 200)].into(), ..Fleet::of(8) };
+    assert_eq!(fleet.run(10), 7);
+    fleet.load = 8 * 80;
+    assert_eq!(fleet.run(5), 8);
+    fleet.load = 8 * 30;
+    assert_eq!([30, 40].map(|seconds| fleet.run(seconds)), [8, 7]);
+}

@@ -81,6 +81,10 @@ pub fn is_much_steadier(one: &Candidate, than: &Candidate) -> bool {
 
 /// No spare takes a late owner's place unless the load needs one. Its groups then go to the heirs that are warm for them.
 pub fn strike_off(survey: Survey, totals: Totals, trend: &Trend) -> Option<Plan> {
+    // Owners that are overrun jam each other, and so seem to have room for a moment.
+    if trend.needed_for.is_some_and(|seconds| seconds < 2 * PATIENCE) {
+        return None;
+    }
     let named =
         survey.owners_reports().filter(|(it, _)| survey.layout.names(it.id) && survey.rate() >= LEAST_RATE);
     let named = named.filter(|(_, it)| it.workload.lateness.usual() >= LATE_ON_AVERAGE);
