@@ -37,6 +37,8 @@ These are single runs of `sim forecast`, in which work takes no time, with switc
 | It is also the sequencer, which is left to the judge | 309, 322, 323, 369, 325, 318, 171 | 161 to 168 | 689 |
 | The map moves the sequencer too | 309, 322, 323, 313, 166, 162, 158 | 160 to 163 | 670 |
 
+On eight real processes of a development build, on a crowded machine (`bench --nodes 8 --merchants 2000 --rate 2000 --duration 25s --fault stall@5s+18s`, one run), only the stalling node was struck off. The p99 of the others' clients was over 250 ms for 4 of the 20 seconds.
+
 **The order of locks:** `--nodes 16 --only-payments --merchants 200 --seconds 10 --hop-micros 15000`. Long hops stand in for a rate that would take hours to simulate. This is payments' p99 in each of the last five seconds.
 
 | `--rate` | By heat alone | With the map's order |
