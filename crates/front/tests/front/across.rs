@@ -106,6 +106,22 @@ async fn what_cannot_be_split_is_refused() {
 }
 
 #[tokio::test]
+async fn a_function_that_names_no_database_acts_in_the_sessions_own() {
+    let (server, administrator) = platform().await;
+    let set_up = "INSERT INTO mine.t VALUES (1); INSERT INTO theirs.t VALUES (2); GRANT ALL ON DATABASE theirs TO merchant";
+    check(&administrator, &[(set_up, "")]).await;
+    let direct = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    let steps = [
+        ("SELECT current_schema() FROM theirs.public.t other, t LIMIT 1", "public"),
+        ("INSERT INTO theirs.public.t SELECT a FROM t WHERE pg_notify('c', a::text) IS NOT NULL", REFUSED),
+        ("INSERT INTO theirs.public.t SELECT a FROM t WHERE pg_try_advisory_xact_lock(a)", REFUSED),
+    ];
+    check(&direct, &steps).await;
+    let neither = "SELECT pg_notify('c', 'x') FROM mine.t, theirs.t other";
+    check(&administrator, &[(neither, REFUSED)]).await;
+}
+
+#[tokio::test]
 async fn a_longer_search_path_costs_nothing_while_the_first_entry_has_the_tables() {
     let (server, mut wire) = Server::with_table().await;
     let set_up = "Q CREATE DATABASE m2; CREATE TABLE m2.t (a int); CREATE DATABASE m3; CREATE TABLE public.t AS SELECT 5 AS a";

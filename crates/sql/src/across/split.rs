@@ -105,6 +105,8 @@ pub struct Spread {
     tables: Vec<Arc<Table>>,
     /// It may call a function that only the search path could find.
     follows_path: bool,
+    /// It [must run](crate::scan::Names::acts_where_it_runs) in the database that the path leads to.
+    needs_current: bool,
 }
 
 #[derive(Clone)]
@@ -204,7 +206,8 @@ impl Spread {
                 .into_iter()
                 .map(|mention| Table { mention, misses: 0, found: None }.into())
                 .collect(),
-            follows_path: query.names.may_call_stored_code,
+            follows_path: query.names.may_call_stored_code || query.names.acts_where_it_runs,
+            needs_current: query.names.acts_where_it_runs,
         })
     }
 
@@ -278,6 +281,12 @@ impl Spread {
             None if found.is_empty() => Err(SqlError::unsupported(
                 "a statement over the sequences of two databases",
                 "Use one statement for each.",
+            )),
+            Some(home) if self.needs_current && home != self.place.current => Err(SqlError::unsupported(
+                format_args!(
+                    "a notification, an advisory lock or a question about the current database in a statement over several databases that runs in \"{home}\""
+                ),
+                "Call that function in a statement of its own.",
             )),
             home => Ok(home),
         }

@@ -66,6 +66,8 @@ pub struct Names {
     pub lists_published: bool,
     /// It asks for its session's process, or takes or releases an advisory lock.
     pub asks_own_process: bool,
+    /// It calls a function that names nothing, and acts in or tells of whichever database runs it, as `pg_notify` does.
+    pub acts_where_it_runs: bool,
     /// It reads some table other than `pg_stat_activity`, or calls a function that only its database can carry out.
     pub other_tables: bool,
     /// It may create a temporary table, view or sequence.
@@ -497,6 +499,10 @@ impl Walk {
         self.names.asks_own_process |=
             matches!(name, Keyword::BackendPid | Keyword::OfNode | Keyword::Advisory);
         self.acts_on_session |= matches!(name, Keyword::OfNode | Keyword::Advisory);
+        self.names.acts_where_it_runs |= matches!(
+            name,
+            Keyword::Notify | Keyword::Advisory | Keyword::CurrentSchema | Keyword::OfDatabase
+        );
         self.names.catalog |= matches!(
             name,
             Keyword::Nextval
