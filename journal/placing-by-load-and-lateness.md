@@ -68,7 +68,7 @@ Steady owners did help: the median fell by 8 or 9 ms, and the p90 by 6 to 13. Bu
 Good machines lost 1 to 6 ms a second at 60,000, and up to 17 at 180,000, to their own threads. So 12 was noise, and the owner of the busiest database reached it while the data was being loaded.
 Hence the two degrees of lateness, and moves that are gentle unless staying is worse.
 
-With those (36043d8e), sixteen other machines gave 327, 516 and 1,561 ms. Their hosts withheld 30 cores in all, and not 6 to 10, and the earlier build was not run there, so the figures do not compare. **The 250 ms were missed.**
+With those (36043d8e), sixteen other machines gave 327, 516 and 1,561 ms. Their hosts withheld 30 cores in all, and not 6 to 10, and [the earlier build collapsed there](steady-owners-on-sixteen-machines.md#month-end). **The 250 ms were missed.**
 Within five seconds the map had struck off eight, among them all five that lost over two cores. The owners that were left still lost up to a core each, and the late nodes kept their clients.
 Under overload it took late nodes back, and struck them off again at each lull. It now waits a minute, which has not met real machines.
 
