@@ -62,7 +62,7 @@ The run in which [one of 16 owners is killed](the-map-of-owners.md#what-each-ste
 | Payments' p99 at | 60,000 tx/s | 120,000 | 180,000 | Committed of 250,000 |
 |---|---|---|---|---|
 | Before (68c038c9) | 226 | 252 | 840 | 180,000 |
-| The first thresholds (8e1dc865) | 212 | **511** | **7,766** | 230,000 |
+| The first thresholds | 212 | **511** | **7,766** | 230,000 |
 
 Steady owners did help: the median fell by 8 or 9 ms, and the p90 by 6 to 13. But the moves cost far more, and six of sixteen were struck off just before the load needed them.
 Good machines lost 1 to 6 ms a second at 60,000, and up to 17 at 180,000, to their own threads. So 12 was noise, and the owner of the busiest database reached it while the data was being loaded.

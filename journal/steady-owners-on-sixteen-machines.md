@@ -36,8 +36,8 @@ There were two sets of machines. On each, a build with placement ran once, and t
 
 | Set | Cores withheld | Build | Payments' p99 (ms) at 60,000 tx/s | 120,000 | 180,000 | Committed of 250,000 | Two nodes killed: longest wait; given up |
 |---|---|---|---:|---:|---:|---:|---|
-| 1 | 4 to 7 | 68c038c9 | 226 | **253** | **840** | 180,000 | 3.3 s; 0 |
-| 1 | 7 to 10 | A draft of 7d3ff6ad | 212 | **512** | **7,766** | 230,000 | 3.9 s; 0 |
+| 1 | 4 to 7 | 68c038c9 | 226 | **252** | **840** | 180,000 | 3.3 s; 0 |
+| 1 | 7 to 10 | A draft of 7d3ff6ad | 212 | **511** | **7,766** | 230,000 | 3.9 s; 0 |
 | 2 | 26 to 35 | 68c038c9 | **3,246** | **28,574,** with 8,150 given up | **2,583** | Not run | 47 s; 28,222 |
 | 2 | 22 to 31 | 36043d8e | **327** | **516** | **1,561** | 176,000, with 82 given up | 5.2 s; 0 |
 
