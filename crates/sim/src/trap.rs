@@ -7,6 +7,7 @@ use stores::Method;
 use tokio::sync::SetOnce;
 
 use crate::executor::Process;
+use crate::network::CLIENTS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Verb {
@@ -151,7 +152,8 @@ impl Traps {
     }
 
     pub(crate) fn freeze_if_due(&self, side: Side, event: Event, process: &Process) {
-        for armed in self.freezes.matching(side, event) {
+        // A tool, such as a shipper, runs on no node that could then be struck or woken.
+        for armed in self.freezes.matching(side, event).into_iter().filter(|_| event.node != CLIENTS) {
             if process.is_running() && armed.sprung.set(event.node).is_ok() {
                 tracing::info!(node = event.node, point = ?armed.point, "frozen");
                 process.pause();

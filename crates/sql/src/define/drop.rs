@@ -44,6 +44,9 @@ impl Definer<'_> {
                             return Err(error);
                         }
                         Object::Index => fail!(UNDEFINED_OBJECT, "index \"{name}\" does not exist"),
+                        Object::ForeignTable => {
+                            fail!(UNDEFINED_OBJECT, "foreign table \"{name}\" does not exist")
+                        }
                         _ => fail!(
                             UNDEFINED_TABLE,
                             "{} \"{name}\" does not exist",
