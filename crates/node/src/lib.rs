@@ -205,7 +205,7 @@ impl Node {
             };
             let mut drained = pin!(self.shared.front.drain_until(deadline));
             while is_of_use() && host.timeout(TICK, &mut drained).await.is_none() {}
-            while is_of_use() && incarnation.coordinator.locking.has_any_behind_rows() {
+            while is_of_use() && incarnation.coordinator.locking.has_any_waiting() {
                 host.sleep(TICK).await;
             }
         };

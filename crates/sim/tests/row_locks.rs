@@ -88,12 +88,19 @@ fn waiters_are_served_in_order_at_one_commit_for_each_round_trip() {
             }
             began.set(cluster.world.now());
         };
+        let next_to_ask = Cell::new(100);
         let count = async |(number, mut client): (usize, Client)| {
             while may_start.get() < number {
                 cluster.sleep(SECOND / 50).await;
             }
             for round in 0..3 {
                 let cents = 100 + 32 * round + number;
+                // Two commits can be acknowledged together, and their clients must still come back in turn.
+                while next_to_ask.get() < cents {
+                    cluster.sleep(SECOND / 100).await;
+                }
+                cluster.sleep(SECOND / 50).await;
+                next_to_ask.set(cents + 1);
                 assert_eq!(client.say(LOCK).await, cents.to_string());
                 if cents == 100 {
                     line_up().await;

@@ -153,19 +153,19 @@ pub struct Locking {
     peers: Arc<Peers>,
     router: Arc<Router>,
     sequencing: Arc<Sequencing>,
-    /// Each transaction that has met a locked row keeps a copy until it ends.
-    behind_rows: Arc<()>,
+    /// Each transaction keeps a copy while it takes its locks, and until it ends if it has met a locked row.
+    waiting: Arc<()>,
 }
 
 impl Locking {
     pub fn new(cx: &Context, peers: &Arc<Peers>, router: &Arc<Router>, sequencing: &Arc<Sequencing>) -> Self {
         let (peers, router, sequencing) = (peers.clone(), router.clone(), sequencing.clone());
-        Self { host: cx.host.clone(), me: cx.me, peers, router, sequencing, behind_rows: Arc::default() }
+        Self { host: cx.host.clone(), me: cx.me, peers, router, sequencing, waiting: Arc::default() }
     }
 
     /// Those may outlast the handover of all our shards, and their clients would not learn how they ended.
-    pub fn has_any_behind_rows(&self) -> bool {
-        Arc::strong_count(&self.behind_rows) > 1
+    pub fn has_any_waiting(&self) -> bool {
+        Arc::strong_count(&self.waiting) > 1
     }
 
     /// The part that is locked last, and whose owner coordinates.
@@ -183,6 +183,7 @@ impl Locking {
         behind_rows: &mut Option<Arc<()>>,
     ) -> Result<Locks<'_>, Refusal> {
         let (began, mut has_rehearsed) = (self.host.now(), false);
+        let _waiting = self.waiting.clone();
         for attempt in 1..=ATTEMPTS {
             plan.parts.iter().try_for_each(|part| self.router.spare_suspect(&part.shard))?;
             if let Some(part) = plan.parts.iter().find(|part| self.is_unreachable(&part.shard)) {
@@ -212,7 +213,7 @@ impl Locking {
             if matches!(locked, Err((_, Refusal::Unready(Need::Row))))
                 || progress.iter().any(|it| it.took == ROW_WAIT)
             {
-                behind_rows.get_or_insert_with(|| self.behind_rows.clone());
+                behind_rows.get_or_insert_with(|| self.waiting.clone());
             }
             match locked {
                 Ok(()) => return Ok(locks),
