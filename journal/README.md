@@ -215,8 +215,10 @@ Entries keep the words of their day. The code has since taken the ones that data
 | Area | Entry | Status |
 |---|---|---|
 | committing | [A claim through a join conflicted, and other claims stored wrong bills](bug-a-claim-through-a-join-conflicts.md) | open |
+| committing | [A moment and the present order two writes differently](bug-a-moment-and-the-present-order-writes-differently.md) | open |
 | committing | [A payment was refused for 20 s beside large transactions](bug-a-payment-kept-depending-on-aborted-ones.md) | open |
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
+| committing | [An id was out of order after a takeover](bug-an-id-was-out-of-order-after-a-takeover.md) | open |
 | committing | [Locks missed rows, and waits for them failed](bug-locks-missed-rows-and-waits-failed.md) | open |
 | committing | [Refusals and delays that came with other fixes](bug-new-refusals-after-fixes.md) | open |
 | committing | [Readers that write elsewhere halve a writer's commits](bug-readers-halve-a-writers-commits.md) | open |

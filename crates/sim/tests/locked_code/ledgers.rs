@@ -304,3 +304,37 @@ fn a_draw_that_comes_before_a_change_does_not_lock_it() {
         }
     });
 }
+
+#[test]
+fn a_step_that_outlasts_its_owner_keeps_no_id_from_before() {
+    for killed_after in (0..400).step_by(10) {
+        on_three_nodes(async |cluster| {
+            two_after(cluster, ENTRIES).await;
+            let owner = cluster.owner_of("shop").unwrap();
+            let deposit = format!("{ADD}; {ENTER}");
+            let mut open = Client::new(cluster, owner + 1).await;
+            let rivals = join_all((0..6).map(|at| Client::new(cluster, owner + 1 + at % 2))).await;
+            let (wait, stepwise) = (SECOND / 1000 * killed_after, format!("BEGIN; {deposit}"));
+            let kill = async {
+                cluster.sleep(wait).await;
+                cluster.kill(owner);
+            };
+            let first = async {
+                if open.0.query(&stepwise).await.is_ok() {
+                    open.0.query("COMMIT").await.ok();
+                }
+            };
+            let rival = async |mut client: Client| {
+                cluster.sleep(wait).await;
+                for _ in 0..10 {
+                    client.0.query(&deposit).await.ok();
+                }
+            };
+            futures::join!(kill, first, join_all(rivals.into_iter().map(rival)));
+            let wrong = "SELECT count(*) FILTER (WHERE cents <> 100 + place) || ' ' || (count(*) > 0) FROM \
+                (SELECT cents, row_number() OVER (ORDER BY id) AS place FROM entries) all_of_them";
+            let mut auditor = Client::new(cluster, owner + 1).await;
+            assert_eq!(auditor.say(wrong).await, "0 true", "killed after {killed_after} ms");
+        });
+    }
+}
