@@ -28,4 +28,18 @@ At 100, a heartbeat's own wait for the bucket hid most of the clock's speed. Tha
 **The rest of the cause.** The node wrote its log 23 to 27 times a second, and each peer 9 to 13. The gap between batches follows the bucket's latency, but only up to 250 ms, which by that clock is 17.
 A node that knows that its clock races now leaves one latency between batches, up to about 250 ms of the bucket's time. None of 200 seeds then failed. Its heartbeats and listings still come too often, and take about 7 requests a second.
 
+**Repeats were a cause after all.** When the seeds were next dealt anew, seed 56 failed, and 8 of the first 1,000. A request counts as lost after six mean latencies, but at most 5 s, which by that clock is 330 ms.
+So once the queue was longer than that, the node repeated what stood in it, and kept it long. That cap now stretches with the clock's speed, and none of the first 400 seeds fails, where 5 did.
+We first blamed the GETs of the fence, which were new. At 80 requests a second, where failures are common enough to count:
+
+| Change | Seeds that fail |
+|---|---|
+| None | 21 of 36 |
+| The cap on the vote deadline stretches | 24 of 40 |
+| **The cap on a lost request stretches** | 25 of 72 |
+| That, and a racing node sends no checks. Not kept | 23 of 68 |
+| Both caps stretch. Not kept, since the gain is within chance, and a slow clock at the bucket would stretch the deadline too | 9 of 37 |
+
+In seed 56 the node also took 7 s to learn its speed, and its trials filled the queue meanwhile. That has not changed.
+
 **Tests.** The story `a_clock_races_over_a_scarce_bucket`, at 150, `a_racing_clock_does_not_flood_a_bucket_of_100_requests_a_second`, and `trials_do_not_pile_up_in_the_buckets_queue`.

@@ -89,7 +89,7 @@ impl Bucket {
 
     /// Says how many of our seconds make one of the bucket's.
     pub fn note_clock_speed(&self, speed: u32) {
-        self.scheduler.state().clock_gain = speed.saturating_sub(1);
+        self.scheduler.state().timing.clock_gain = speed.saturating_sub(1);
     }
 
     /// A handle whose requests are of this class, and go in the order in which they are made.

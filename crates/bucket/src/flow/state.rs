@@ -40,8 +40,6 @@ pub struct State {
     /// How many hedges of writes have been refused since one was answered, and when the last was sent.
     refused_hedges: (u32, Instant),
     pub never_hedges: bool,
-    /// How many seconds our clock gains in one of the bucket's.
-    pub clock_gain: u32,
     pub counts: Counts,
 }
 
@@ -310,7 +308,7 @@ impl State {
     pub fn batch_gap(&self, now: Instant) -> Duration {
         let silence = self.silence(now).saturating_sub(2 * self.timing.round_trip);
         // A clock that races shortens every cap on the gap, and we would take our peers' share.
-        let by_latency = self.timing.present_latency().min(SLOWEST / 4 * self.clock_gain);
+        let by_latency = self.timing.present_latency().min(SLOWEST / 4 * self.timing.clock_gain);
         self.fair_gap(now).max(silence.min(SLOWEST) / 2).max(by_latency)
     }
 

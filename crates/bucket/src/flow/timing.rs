@@ -59,6 +59,8 @@ pub struct Timing {
     paces: [f64; 2],
     /// Of downloads and of uploads.
     soundings: [Option<Sounding>; 2],
+    /// How many seconds our clock gains in one of the bucket's.
+    pub clock_gain: u32,
 }
 
 impl Default for Timing {
@@ -76,6 +78,7 @@ impl Default for Timing {
             newest: (Instant::default(), Duration::MAX),
             paces,
             soundings,
+            clock_gain: 0,
         }
     }
 }
@@ -149,7 +152,9 @@ impl Timing {
     /// The silence after which a request is taken to be lost. The mean follows a growing queue sooner than
     /// the percentile does.
     pub fn lost_after(&self, request: &Request, path: Path) -> Duration {
-        (3 * self.overdue_after(request)).max(6 * self.means[path as usize]).clamp(SLOWEST, LONGEST_WAIT)
+        // By a clock that races, all that stands in a short queue would seem lost, and its repeats would keep it long.
+        let longest = LONGEST_WAIT * (1 + self.clock_gain);
+        (3 * self.overdue_after(request)).max(6 * self.means[path as usize]).clamp(SLOWEST, longest)
     }
 
     /// If `bytes` take longer than this to get through, too many bytes are in flight.
