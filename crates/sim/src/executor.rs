@@ -91,6 +91,7 @@ struct State {
     trace: u64,
     first_panic: Option<String>,
     work_is_free: bool,
+    is_encrypted: bool,
 }
 
 impl State {
@@ -190,7 +191,13 @@ impl Executor {
     /// Adds bytes that a node has sent to the trace.
     pub fn witness(&self, bytes: &[u8]) {
         let mut state = self.state.lock();
-        state.trace = xxh3_64_with_seed(bytes, state.trace);
+        let length = bytes.len().to_le_bytes();
+        state.trace = xxh3_64_with_seed(if state.is_encrypted { &length } else { bytes }, state.trace);
+    }
+
+    /// TLS draws its own randomness, so from now on only the lengths of what is sent are in the trace.
+    pub fn expect_encryption(&self) {
+        self.state.lock().is_encrypted = true;
     }
 
     /// A digest of every poll so far, with its time, and of every byte sent.

@@ -3,8 +3,9 @@
 #[allow(dead_code)]
 mod one_node;
 
+use futures::FutureExt;
 use one_node::{SECOND, ask, on_one_node, restart};
-use sim::{Cluster, Effect, Impaired, Requests};
+use sim::{Cluster, Effect, Impaired, Point, Requests, Verb};
 
 const PAYMENT: &str = "UPDATE shop.balance SET cents = cents - 1; UPDATE mill.balance SET cents = cents + 1";
 const NOTES: &str = "CREATE TABLE shop.notes AS SELECT md5(n::text) FROM generate_series(1, 5000) n";
@@ -63,10 +64,14 @@ fn a_dead_node_is_cleaned_up_after() {
             let dead = cluster.status(0).unwrap().incarnation;
             let key = cluster.bucket.keys(&format!("{kind}{dead}")).remove(0);
             let _stuck = stick(cluster, &key, Effect::Fail);
+            // Not even for a moment, which a look at the keys could miss.
+            let deleting_mark = Point::before(Verb::Delete, format!("nodes/{dead}-gone"));
+            let unmarking = (kind == "nodes/").then(|| cluster.traps.stall(deleting_mark));
             restart(cluster).await;
             cluster.sleep(20 * SECOND).await;
             let seems_alive = async || matches!(&cluster.bucket.keys(&format!("nodes/{dead}"))[..], [only] if only.contains("-at-"));
             assert!(!cluster.until(280 * SECOND, seems_alive).await);
+            assert!(unmarking.is_none_or(|trap| trap.sprung().now_or_never().is_none()));
             let left = ["/segment/", "nodes/"].map(|kind| cluster.bucket.keys(&format!("{kind}{dead}")));
             let mut left = left.concat();
             left.retain(|other| *other != key);

@@ -58,7 +58,8 @@ impl Programs {
             let said = String::from_utf8_lossy(&output.stdout);
             // A test that stands in for a story says in its own words what went wrong.
             let is_assertion = said.contains("assertion") || mistake.story.is_none();
-            let own_assertion = said.contains(&format!("tests/{target}.rs:")) && is_assertion;
+            let file = test.rsplit_once("::").map_or(target.clone(), |(module, _)| module.replace("::", "/"));
+            let own_assertion = said.contains(&format!("tests/{file}.rs:")) && is_assertion;
             ensure!(!output.status.success() && own_assertion, "{test} did not notice it:\n{said}");
         }
         Ok(seed)

@@ -29,6 +29,7 @@ struct Outsider(Process, Arc<Node>);
 impl Outsider {
     /// Without a key of its own, it can prove no more than a tool can.
     async fn start(cluster: &Cluster, number: usize, bucket: &Arc<SimulatedBucket>, has_key: bool) -> Self {
+        cluster.executor.expect_encryption();
         let machine = cluster.machines().end + number;
         let (process, advertise) = (cluster.executor.start_process(machine), format!("outsider{number}:0"));
         let host = process.host();
