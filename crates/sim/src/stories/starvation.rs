@@ -26,6 +26,8 @@ pub async fn payments_wait_for_a_node_that_keeps_stalling(cluster: &Cluster) -> 
     payment.send(cluster).await;
     let sequencer = cluster.sequencer()?;
     let starved = if payment.participant == sequencer { payment.coordinator } else { payment.participant };
+    // A new map would strike the node off, and no payment would need it by the time of its long stalls.
+    let _no_map = cluster.traps.stall(Point::before(Verb::Create, "nodes/map-"));
     let stall = async {
         stutter(cluster, starved, [millis(250), millis(500)], secs(4)).await;
         cluster.sleep(secs(2)).await;
