@@ -84,8 +84,14 @@ pub async fn storm_of_sums(cluster: &Cluster) -> Step {
     let ask = async |sql: &str| cluster.log_in(dice.within(cluster.machines())).await?.query(sql).await;
     let sum = async || {
         let least = acknowledged.get();
-        let row = match ask(SUMS).await {
+        let (node, start) = (dice.within(cluster.machines()), cluster.workload.now());
+        let row = match async { cluster.log_in(node).await?.query(SUMS).await }.await {
             Ok(answers) => [0, 1, 2].map(|at| answers[0].rows[0].integer(at).unwrap_or(-1)),
+            Err(Failure::Refused(refusal))
+                if cluster.speeds.explain(&refusal.to_string(), node, start, cluster.workload.now()) =>
+            {
+                return Ok(false);
+            }
             Err(failure) => return judge(&failure).map(|()| false),
         };
         let is_right =
