@@ -300,6 +300,19 @@ impl Members {
         self.speed_with_beats_every(BEAT_EVERY.max(shortest.unwrap_or_default()))
     }
 
+    /// As much of [`Self::clock_speed`] as the times when we saw our heartbeats bear out. A node that joins or changes its
+    /// standing stores some early, and then its clock seems to race until later ones have been stored.
+    pub fn proven_clock_speed(&self) -> u32 {
+        let speed = self.clock_speed();
+        let state = self.state.lock();
+        let seen_at = &state.beats_seen_at;
+        let (Some(&newest), Some(&oldest)) = (seen_at.front(), seen_at.back()) else { return speed };
+        match state.paces.iter().take(seen_at.len() - 1).sum() {
+            Duration::ZERO => speed,
+            moved => ((newest - oldest).div_duration_f32(moved).round() as u32).max(1).min(speed),
+        }
+    }
+
     fn speed_with_beats_every(&self, period: Duration) -> u32 {
         let paces = &self.state.lock().paces;
         let (moved, waited) = (paces.iter().sum::<Duration>(), period * paces.len() as u32);

@@ -1,0 +1,15 @@
+# A new node was slow to complain of its stalled requests
+
+`sim --story storm_of_delays --seed 8833`: a payment was refused for 20 s, last because it depended on an aborted transaction.
+The first guess, a wave of aborts that the rewritten ballots failed to end, was wrong. One shard's owner took 2.6 s for
+every request, and was replaced only after 20 s.
+
+It had just joined and changed its standing, so it had stored heartbeats early. The bucket dated them close together, and
+its clock seemed to run three times too fast. Its next heartbeats were stalled too, so that belief lasted, and the watchdog
+waited 14 s to complain where 4 s is meant.
+
+That wait now goes by `Members::proven_clock_speed`, which compares the dates with when we saw those heartbeats. It differs
+only for a node whose clock wrongly seems to race and whose requests stay slow for 4 s.
+
+Not tried: correcting `clock_speed` itself. Other waits are still too long for a few heartbeats after such a start.
+This does not explain [the older case](bug-a-payment-kept-depending-on-aborted-ones.md), which has not been replayed.
