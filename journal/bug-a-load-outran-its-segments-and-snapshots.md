@@ -19,6 +19,9 @@ Statements of under 8 KiB are not spaced, whatever they change, so memory is sti
 **The tests.** The stories `an_owner_leaves_amid_a_load_on_a_narrow_link` and `an_owner_dies_after_a_long_load_on_a_narrow_link`. Every seed of 16 fails without the fix, and none of 200 with it.
 `large_uploads_crowd_only_a_narrow_link` shows that a wide link is left alone.
 
+**It came back,** in 5 of the first story's 200 seeds. We guessed that the window did not count as crowded, but it did, and counting more cases left seed 62 failing. The rate was stale: it is learnt as transfers end, and in seed 12 it
+stood at 3.3 MB/s for 18 s on a link of 1 MB/s. Now a sounding that ended late caps it, at no less than 256 KiB/s. None of 200 seeds fails, nor with a floor of half or twice that.
+
 **A fault of the test.** In seed 31704 a bulk writer got 57014. Its node's clock had run at fifteen times the speed for 55 of the statement's 60 s, and a jump cost it the other five, as documented. The recorded clients were already
 excused for a timeout that had wholly passed on their node's clock. Now the bulk writers are too, and for both, a jump counts for up to 5 s.
 A second reader found that sound.

@@ -31,14 +31,14 @@ impl Bucket {
         if last.is_some_and(|last| self.host.now() - last.at < LONGEST_WAIT) {
             return last;
         }
-        let note = |pace| {
-            let sounding = Sounding { pace, at: self.host.now() };
+        let note = |pace, is_narrow| {
+            let sounding = Sounding { pace, at: self.host.now(), is_narrow };
             self.scheduler.state().timing.note_sounding(like.verb, sounding);
             sounding
         };
         let latency = self.send_trial(&like.small(), LONGEST_WAIT / 2).await?;
         // Copies wait for the result.
-        let mut pace = last.unwrap_or_else(|| note(Some(1.0 / NARROWEST_LINK))).pace;
+        let mut pace = last.unwrap_or_else(|| note(Some(1.0 / NARROWEST_LINK), false)).pace;
         let mut took = latency;
         for bytes in STEPS.into_iter().filter(|&bytes| bytes <= like.bytes) {
             // No link takes this long over four times as much.
@@ -49,12 +49,12 @@ impl Bucket {
                 None => self.send_trial(&step, limit).await,
                 time => time,
             };
-            let Some(time) = time else { return Some(note(None)) };
+            let Some(time) = time else { return Some(note(None, false)) };
             (took, pace) = (time, Some(time.saturating_sub(latency).as_secs_f64() / bytes as f64));
             if took > latency + LATE {
                 break;
             }
         }
-        Some(note(pace))
+        Some(note(pace, took > latency + LATE))
     }
 }

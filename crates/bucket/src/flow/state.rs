@@ -322,7 +322,7 @@ impl State {
         // If the link has been cut to a trickle, all that is written before we notice must cross it twice.
         let is_late = log_lag + log_lag.min(self.silence(now)) > self.timing.allowed_for(0);
         let batch_bytes = if is_late { SMALL_BYTES } else { usize::MAX };
-        let crowded_rate = window.is_crowded().then(|| self.timing.uploaded_in(Duration::from_secs(1)));
+        let crowded_rate = window.is_crowded().then(|| self.timing.crowded_rate(now));
         Allowance { upload_bytes, batch_bytes, prompt_bytes, crowded_rate }
     }
 

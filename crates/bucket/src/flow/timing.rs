@@ -23,6 +23,8 @@ const ESTIMATE_EVERY: u64 = 16;
 /// Bytes a second. Transfers that are slower than this are crowding each other, and with them the
 /// log: 64 KiB then takes 8 ms. One connection to S3 manages several times as much, so the link fills first.
 const CROWDED_RATE: f64 = 8e6;
+/// Bytes a second. A sounding shares the link with the load that it is to slow, so it shows less than an upload will get.
+const LEAST_SOUNDED_RATE: usize = 256 << 10;
 /// Listing or deleting this many keys takes about one more round trip.
 const KEYS_PER_ROUND_TRIP: u32 = 2000;
 
@@ -32,6 +34,8 @@ pub struct Sounding {
     /// Seconds a byte, or `None` if a step was lost.
     pub pace: Option<f64>,
     pub at: Instant,
+    /// Whether it ended at a step that was late.
+    pub is_narrow: bool,
 }
 
 impl Sounding {
@@ -167,6 +171,14 @@ impl Timing {
     /// the baseline, so the bar has a low cap.
     pub fn allowed_latency(&self) -> Duration {
         (2 * self.allowed_for(0)).min(SLOWEST)
+    }
+
+    /// How many bytes a second one upload moves on a crowded link. The pace is learnt only as transfers end, so
+    /// it can be far too quick for as long as a large one lasts. A sounding shows that meanwhile.
+    pub fn crowded_rate(&self, now: Instant) -> usize {
+        let pace = self.sounding(Verb::Put, now).filter(|it| it.is_narrow).and_then(|it| it.pace);
+        let sounded = pace.map_or(usize::MAX, |pace| LEAST_SOUNDED_RATE.max(pace.recip() as usize));
+        self.uploaded_in(Duration::from_secs(1)).min(sounded)
     }
 
     /// How many bytes one upload moves in this `time`.
