@@ -1,5 +1,7 @@
 # A new node was slow to complain of its stalled requests
 
+Kind: bug. Area: failover. Status: fixed.
+
 `sim --story storm_of_delays --seed 8833`: a payment was refused for 20 s, last because it depended on an aborted transaction.
 The first guess, a wave of aborts that the rewritten ballots failed to end, was wrong. One shard's owner took 2.6 s for
 every request, and was replaced only after 20 s.
