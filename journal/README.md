@@ -306,6 +306,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [A heartbeat that lands late prolongs a dead node's lease](bug-a-late-heartbeat-prolongs-a-dead-nodes-lease.md) | fixed |
 | failover | [A log on a slow server kept its databases out](bug-a-log-stayed-on-a-slow-server.md) | fixed |
 | failover | [A lost listing passed for a slow one, and three smaller failures](bug-a-lost-listing-passed-for-a-slow-one.md) | fixed |
+| failover | [A new node was slow to complain of its stalled requests](bug-a-new-node-was-slow-to-complain.md) | fixed |
 | failover | [In a cluster of two, one slow link could stop payments for as long as it lasted](bug-a-pairs-slow-link-stopped-payments.md) | fixed |
 | failover | [A racing clock is believed when the bucket's clock leaps](bug-a-racing-clock-and-a-leap-of-the-buckets.md) | fixed |
 | failover | [A node whose port refused was replaced again and again](bug-a-refusing-port-cost-a-life-a-second.md) | fixed |

@@ -558,11 +558,11 @@ impl Backend for Client {
     async fn agree_on_time(&mut self, cancel: &Cancel) -> Result<Option<i64>, SqlError> {
         let incarnation = self.node.current();
         let agreed = incarnation.health.unless_canceled(cancel, incarnation.timekeeper.agree()).await;
-        agreed.map(|now| Some(now.micros())).map_err(Refusal::into_error)
+        agreed.map(|now| Some(now.micros())).map_err(as_error(cancel))
     }
 
     async fn check_range(&mut self, moment: i64, cancel: &Cancel) -> Result<(), SqlError> {
-        self.check_moment(Timestamp::from_micros(moment), cancel).await.map_err(Refusal::into_error)
+        self.check_moment(Timestamp::from_micros(moment), cancel).await.map_err(as_error(cancel))
     }
 
     async fn databases_as_of(
@@ -573,7 +573,7 @@ impl Backend for Client {
     ) -> Result<Vec<String>, SqlError> {
         let among = among.map(|names| names.into_iter().map(ShardId).collect());
         let found = self.existed(Timestamp::from_micros(moment), among, cancel).await;
-        Ok(found.map_err(Refusal::into_error)?.iter().map(ShardId::to_string).collect())
+        Ok(found.map_err(as_error(cancel))?.iter().map(ShardId::to_string).collect())
     }
 
     async fn gather(
@@ -585,14 +585,14 @@ impl Backend for Client {
     ) -> Result<bytes::Bytes, SqlError> {
         let moment = super::past::moment_of(&terms).unwrap_or_default();
         let scan = Arc::new(crate::rpc::fleet::Scan { gather, terms, moment });
-        Box::pin(self.scan(scan, is_agreed, cancel)).await.map_err(Refusal::into_error)
+        Box::pin(self.scan(scan, is_agreed, cancel)).await.map_err(as_error(cancel))
     }
 
     async fn retention(&mut self, cancel: &Cancel) -> Result<Duration, SqlError> {
         let (incarnation, retention) = (self.node.current(), &self.node.shared.retention);
         let policy = incarnation.timekeeper.consult(retention.recent());
         let policy = incarnation.health.unless_canceled(cancel, policy).await;
-        policy.map(|policy| policy.period).map_err(Refusal::into_error)
+        policy.map(|policy| policy.period).map_err(as_error(cancel))
     }
 
     async fn set_retention(&mut self, period: Option<Duration>) -> Result<(), SqlError> {
@@ -663,6 +663,14 @@ fn on_nothing(shard: &ShardId) -> RunOptions<'_> {
 /// took us for gone.
 pub(super) fn why_canceled(cancel: &Cancel) -> Refusal {
     cancel.get().map_or(Cause::Unreachable.into(), |error| Refusal::Failed(Box::new(error.clone())))
+}
+
+/// A cancel has its own error, which tells a timeout from a client's request.
+fn as_error(cancel: &Cancel) -> impl FnOnce(Refusal) -> SqlError {
+    move |refusal| match refusal {
+        Refusal::Canceled => why_canceled(cancel).into_error(),
+        refusal => refusal.into_error(),
+    }
 }
 
 pub fn new_part(shard: ShardId) -> Part {
