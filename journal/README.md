@@ -734,6 +734,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [Debezium's incremental snapshot ends with its connection](bug-debeziums-snapshot-ends-with-its-connection.md) | done |
 | security | [A feed's backlog is judged by the row security of its time](a-feeds-backlog-and-row-security.md) | done |
 | security | [The check of rights, streams and sorted loads](the-check-of-rights-and-streams.md) | done |
+| speed | [Batches, merged writes, patches and GETs, beside 0.2.0](batches-merges-and-gets-beside-the-release.md) | done |
 | speed | [Benchmarks of earlier builds](earlier-benchmarks.md) | done |
 | speed | [What lanes, plans and carried batches gain together](lanes-plans-and-carrying-together.md) | done |
 | speed | [Month-end in format 14 is no slower](month-end-in-format-14.md) | done |
