@@ -152,8 +152,8 @@ impl Traps {
     }
 
     pub(crate) fn freeze_if_due(&self, side: Side, event: Event, process: &Process) {
-        // A tool, such as a shipper, runs on no node that could then be struck or woken.
-        for armed in self.freezes.matching(side, event).into_iter().filter(|_| event.node != CLIENTS) {
+        // Tools, such as shippers, have the last two numbers. They run on no node that could then be struck or woken.
+        for armed in self.freezes.matching(side, event).into_iter().filter(|_| event.node < CLIENTS - 1) {
             if process.is_running() && armed.sprung.set(event.node).is_ok() {
                 tracing::info!(node = event.node, point = ?armed.point, "frozen");
                 process.pause();
