@@ -284,7 +284,7 @@ impl Spread {
             )),
             Some(home) if self.needs_current && home != self.place.current => Err(SqlError::unsupported(
                 format_args!(
-                    "a notification, an advisory lock or a question about the current database in a statement over several databases that runs in \"{home}\""
+                    "a notification, an advisory lock or current_schema in a statement over several databases that runs in \"{home}\""
                 ),
                 "Call that function in a statement of its own.",
             )),

@@ -499,10 +499,8 @@ impl Walk {
         self.names.asks_own_process |=
             matches!(name, Keyword::BackendPid | Keyword::OfNode | Keyword::Advisory);
         self.acts_on_session |= matches!(name, Keyword::OfNode | Keyword::Advisory);
-        self.names.acts_where_it_runs |= matches!(
-            name,
-            Keyword::Notify | Keyword::Advisory | Keyword::CurrentSchema | Keyword::OfDatabase
-        );
+        self.names.acts_where_it_runs |=
+            matches!(name, Keyword::Notify | Keyword::Advisory | Keyword::CurrentSchema);
         self.names.catalog |= matches!(
             name,
             Keyword::Nextval
