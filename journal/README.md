@@ -574,6 +574,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A query committed its first part, and then reported a syntax error](bug-a-syntax-error-came-after-a-commit.md) | fixed |
 | sessions | [A table is redefined under its session's cursor](bug-a-table-is-redefined-under-a-cursor.md) | fixed |
 | sessions | [A wait for an advisory lock never ended after its node was replaced](bug-a-wait-for-an-advisory-lock-never-ended.md) | fixed |
+| sessions | [A write that lost its thread twice was refused for a change of owner](bug-a-write-that-lost-its-thread-blamed-a-move.md) | fixed |
 | sessions | [An empty file passed `HEADER MATCH`, and a misspelt setting was accepted](bug-an-empty-file-and-a-misspelt-setting-passed.md) | fixed |
 | sessions | [An id from before a question was given again](bug-an-id-before-a-question-was-given-again.md) | fixed |
 | sessions | [An application's setting is NULL once it is undone](bug-an-undone-setting-was-null.md) | fixed |

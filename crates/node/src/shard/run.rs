@@ -272,12 +272,15 @@ impl Runner {
                     let passing = effort.passing.as_mut().expect("it has met the row's lock");
                     Box::pin(passing.wait(&self.lock_waits, shard, part)).await?;
                 }
+                // It has lost its thread. The pool's own loop keeps its time on record between turns, without which
+                // a crowd would go on taking threads from each other.
+                Err(Refusal::Unready(Need::Thread)) => effort.has_had_thread = false,
                 result => return result,
             }
         }
     }
 
-    /// One attempt, which moves to a thread if it has to. It is [`Refusal::Unready`] if it misses a page.
+    /// One attempt, which moves to a thread if it has to. It is [`Refusal::Unready`] if it misses a page, or loses its thread.
     pub async fn attempt(
         &self,
         shard: &Shard,
