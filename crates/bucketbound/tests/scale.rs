@@ -117,6 +117,11 @@ fn wide_rows_with_random_keys_keep_their_sums() {
 }
 
 #[test]
+fn databases_that_wake_keep_their_sums() {
+    assert_eq!(figures_of("waking --size 8MB --each 2MB --quiet 0s --starts 1").len(), 4);
+}
+
+#[test]
 fn other_rows_outlive_a_purge() {
     assert_eq!(figures_of("purge --merchants 3 --size 1MB --duration 2s").len(), 1);
 }

@@ -40,7 +40,7 @@ use crate::{
         backpressure::Backpressure, capture::Capture, claims::Groups, closing::Closer, expiry::Expirer,
         filing::Filer, handover::Handovers, heir::Heir, locker::Locker, meter::Meter, notifier::Notifier,
         open::Shards, pins::Pins, placement::Placement, purge::Purger, run::Runner, snapshots::Snapshotter,
-        standby::Standbys, unowned::UnownedGroups, uploads::Uploads, write::Writer,
+        standby::Standbys, unowned::UnownedGroups, uploads::Uploads, warming::Warmer, write::Writer,
     },
     shared::{Context, Shared},
     shipping::{applier::Applier, follower::Follower},
@@ -284,7 +284,11 @@ impl Incarnation {
         host.duty(self.snapshotter.clone().keep_snapshots());
         host.duty(self.snapshotter.clone().keep_shrinking());
         host.duty(Expirer::new(&cx, &self.snapshotter, &self.shards, &self.router, &self.purger).go_round());
-        host.duty(UnownedGroups::new(&cx, &self.recovery, &self.shards, &self.snapshotter).keep_claiming());
+        let unowned = UnownedGroups::new(&cx, &self.recovery, &self.shards, &self.snapshotter);
+        host.duty(unowned.clone().keep_claiming());
+        if self.shared.pages.has_disk() {
+            host.duty(Warmer::new(&cx, &self.shards, &unowned).keep_warming());
+        }
         host.duty(Closer::new(&cx, &self.snapshotter, &self.shards).keep_closing());
         host.duty(self.standbys.clone().keep_telling());
         host.duty(self.backpressure.clone().serve_writers());

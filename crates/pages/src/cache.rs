@@ -103,7 +103,7 @@ pub struct Shelf {
     pub fetched: [AtomicU64; 2],
     /// What the prefetcher has set aside on the disk for this shard.
     pub reserved_bytes: AtomicU64,
-    /// Another node owns it, and we only [stand by](crate::Standby).
+    /// It is not open here, and we only [stand by](crate::Standby).
     pub is_standby: AtomicBool,
     pub newest: Mutex<Weak<Snapshot>>,
     /// What waiting transactions have fetched, with how many hold it. It is looked at only when the

@@ -89,7 +89,7 @@ pub use shipping::{Detached, Logged, Pieces};
 pub use shrunk::Shrunk;
 pub use staging::{Staging, is_staged};
 pub use standby::Standby;
-pub use store::{CacheConfig, CacheStats, PageStore};
+pub use store::{CacheConfig, CacheStats, Checked, PageStore};
 pub use trail::Miss;
 pub use tuning::Tuning;
 pub use vfs::{

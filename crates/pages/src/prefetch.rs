@@ -64,7 +64,7 @@ const SLOWEST_FILL: f64 = 1e6;
 /// After a rest, they may run ahead of that pace by this much.
 const FILL_BURST: Duration = Duration::from_secs(20);
 
-/// No more than this is in flight for another node's shard. Nobody waits for those bytes, so they must not stand in a queue
+/// No more than this is in flight for a shard that is not open here. Nobody waits for those bytes, so they must not stand in a queue
 /// that commits share, and a window that yields only to late pieces lets that grow to a quarter of a second.
 const STANDBY_WINDOW_BYTES: usize = 2 * PIECE_BYTES;
 /// A node is cold while it misses more often than this, and for up to [`COLD_FOR`] afterwards.
@@ -159,6 +159,11 @@ impl Prefetcher {
     /// Whether our own databases keep waiting for the bucket, as they do after a restart with an empty disk.
     pub fn is_cold(&self, now: Instant) -> bool {
         self.state.lock().missed_until > now + COLD_FOR / 10
+    }
+
+    /// Whether all that was queued has been fetched, or has found no room.
+    pub fn is_idle(&self) -> bool {
+        !self.state.lock().is_running
     }
 
     /// Queues a database that has just been opened.

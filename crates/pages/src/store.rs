@@ -139,6 +139,29 @@ type Decoded = Result<Arc<dyn Any + Send + Sync>, PageError>;
 /// By nonce and range, and by whether it is a prefetch: nobody may wait for one of those, since it is in no hurry.
 type Flights = Map<(u64, Range<u64>, bool), Arc<SetOnce<Decoded>>>;
 
+/// While this is kept, a manifest on the disk is opened without asking the bucket for its checksum.
+///
+/// That question is for what an earlier process has left, perhaps from a bucket that has since been emptied and filled again.
+/// But no record names two manifests alike, so one that we have read while a record named it needs no second look.
+pub struct Checked {
+    store: Arc<PageStore>,
+    name: u64,
+}
+
+impl Checked {
+    pub(crate) fn new(store: &Arc<PageStore>, key: &str, head: &[u8]) -> Option<Self> {
+        let name = manifest::disk_name(key, head.len() as u64);
+        store.checked.lock().insert(name, *head.first_chunk()?);
+        Some(Self { store: store.clone(), name })
+    }
+}
+
+impl Drop for Checked {
+    fn drop(&mut self) {
+        self.store.checked.lock().remove(&self.name);
+    }
+}
+
 /// A node's caches, shared by all its shards.
 pub struct PageStore {
     pub(crate) host: Host,
@@ -169,6 +192,8 @@ pub struct PageStore {
     /// Objects that are on their way from another bucket, or out of a pack.
     pub(crate) copying: Semaphore,
     flights: Mutex<Flights>,
+    /// How each [`Checked`] manifest begins, by its name on the disk.
+    checked: Mutex<Map<u64, [u8; CHECKED_BYTES as usize]>>,
     shelves: AtomicU64,
     /// How many its shelves have given out.
     pub(crate) unused_numbers: AtomicU64,
@@ -217,6 +242,7 @@ impl PageStore {
             compacting: (Semaphore::new(compacting), compacting),
             copying: Semaphore::new(COPIED_OBJECTS),
             flights: Mutex::default(),
+            checked: Mutex::default(),
             shelves: AtomicU64::new(0),
             unused_numbers: AtomicU64::new(0),
             dissolved_through: AtomicU64::new(0),
@@ -406,11 +432,17 @@ impl PageStore {
     }
 
     /// Reads the first `length` bytes of a manifest. If the disk has a head of that length, it is used provided that the
-    /// bucket's begins with the same checksum. That costs the same round trip, but only a few bytes.
+    /// bucket's begins with the same checksum. That costs the same round trip, unless it is [`Checked`], but only a few bytes.
     async fn read_start(&self, address: &Address, length: u64, urgency: Urgency) -> Result<Bytes, PageError> {
         let name = manifest::disk_name(&address.key, length);
         if let Some(disk) = self.disk.clone().filter(|disk| disk.has(name, &(0..length))) {
-            let checked = self.download(address, Wanted::Range(0..CHECKED_BYTES), urgency);
+            let known = self.checked.lock().get(&name).map(|start| Bytes::copy_from_slice(start));
+            let checked = async {
+                match known {
+                    Some(start) => Ok(start),
+                    None => self.download(address, Wanted::Range(0..CHECKED_BYTES), urgency).await,
+                }
+            };
             let (copy, checked) =
                 futures::join!(self.try_disk(move || disk.read(name, &(0..length))), checked);
             let checked = checked?;
@@ -547,6 +579,11 @@ impl PageStore {
             host.offload(move || disk.write(nonce, start, &bytes)).await;
             drop(permit);
         });
+    }
+
+    /// It may not work.
+    pub fn has_disk(&self) -> bool {
+        self.disk.is_some()
     }
 
     /// `None` without a disk that works.

@@ -621,7 +621,33 @@ async fn a_node_that_has_stood_by_fetches_next_to_nothing_and_one_without_room_d
     }
     let before = roomy.stats().bucket_bytes_read;
     assert_eq!(world.open(&roomy, 2).await.unwrap().ask("PRAGMA integrity_check").await.unwrap(), "ok");
-    assert_eq!(roomy.stats().bucket_bytes_read - before, 16, "only the manifest's checksum is fetched");
+    assert_eq!(roomy.stats().bucket_bytes_read - before, 0, "not even the manifest's checksum is fetched");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_shard_gets_free_room_on_the_disk_and_then_opens_without_a_request() {
+    let world = World::new(1, Tuning::default());
+    let head = world.load(64 * MIB, 20_000).await.archive.head().unwrap();
+    let requests_with = async |disk_bytes: u64, is_kept: bool| {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Some((folder.path().into(), Some(disk_bytes)));
+        let node = world.node_with(CacheConfig { memory_bytes: 64 * MIB, disk });
+        world.host.sleep(ROUND_TRIP).await;
+        assert!(node.has_room_for_idle());
+        let checked = node.fetch_idle(vec![(PREFIX.into(), head), ("00/shard/none/".into(), head)]).await;
+        assert!(matches!(checked[..], [Some(_), None]));
+        let _kept = is_kept.then_some(checked);
+        world.host.sleep(ROUND_TRIP).await;
+        let before = node.stats();
+        assert!(before.memory_bytes == 0 && before.disk_bytes <= disk_bytes / 10 * 8, "{before:?}");
+        let owner = world.open(&node, 2).await.unwrap();
+        let to_open = node.stats().bucket_reads - before.bucket_reads;
+        assert_eq!(owner.ask("PRAGMA integrity_check").await.unwrap(), "ok");
+        (to_open, node.stats().bucket_reads > before.bucket_reads + to_open)
+    };
+    assert_eq!(requests_with(1 << 30, true).await, (0, false));
+    assert_eq!(requests_with(1 << 30, false).await, (1, false), "the manifest must be checked again");
+    assert_eq!(requests_with(128 << 10, true).await, (0, true), "only the manifest fits");
 }
 
 #[tokio::test(start_paused = true)]

@@ -166,6 +166,68 @@ fn an_early_takeover_reads_only_the_head_of_its_manifest() {
     });
 }
 
+fn with_disks(setup: &mut Setup) {
+    with_early_snapshots(setup);
+    setup.disk_bytes = Some(256 << 20);
+}
+
+/// Three nodes write twenty databases and die, and come back with other ids, so that each is home to others' databases.
+async fn leave_idle(cluster: &Cluster) -> Result<Vec<String>, Halt> {
+    let names = Vec::from_iter((0..20).map(|it| format!("m{it}")));
+    try_join_all(names.iter().map(|name| create(cluster, name, 5000))).await?;
+    cluster.sleep(40 * SECOND).await;
+    restart_all(cluster).await;
+    cluster.sleep(180 * SECOND).await;
+    Ok(names)
+}
+
+#[test]
+fn a_quiet_node_has_its_idle_databases_ready() {
+    holds(with_disks, 3, |cluster| {
+        Box::pin(async move {
+            let names = leave_idle(cluster).await?;
+            let slow_down = |about| {
+                let reads = Requests { about, reads: Some(true), ..Requests::default() };
+                cluster.bucket.impairments.add(reads, Effect::Delay(2 * SECOND))
+            };
+            let _slow = ["/lease/", "/db/m"].map(slow_down);
+            for name in &names {
+                let began = cluster.world.now();
+                ask(cluster, &format!("SELECT 1 / (count(DISTINCT note) = 5000)::int FROM {name}.notes"))
+                    .await?;
+                let took = cluster.world.now() - began;
+                expect(took < 2 * SECOND, format!("{name} took {took:?}, so it waited for the bucket"))?;
+            }
+            Ok(())
+        })
+    });
+}
+
+/// Each node has a manifest on its disk that it would open without asking, and then a later one is made.
+#[test]
+fn what_was_fetched_for_an_idle_database_hides_no_later_write() {
+    holds(with_disks, 3, |cluster| {
+        Box::pin(async move {
+            let names = leave_idle(cluster).await?;
+            for round in 0..4 {
+                for name in &names {
+                    let sum = 5000 * 5001 / 2 + 10_000 * round;
+                    ask(cluster, &format!("SELECT 1 / (sum(id) = {sum})::int FROM {name}.notes")).await?;
+                    let row = round + 1;
+                    ask(cluster, &format!("UPDATE {name}.notes SET id = id + 10000 WHERE id = {row}"))
+                        .await?;
+                }
+                cluster.sleep(40 * SECOND * (round % 2)).await;
+                cluster.kill(round as usize % 3);
+                cluster.sleep(100 * SECOND).await;
+                cluster.join(round as usize % 3).await;
+                cluster.sleep(100 * SECOND * (round % 2)).await;
+            }
+            Ok(())
+        })
+    });
+}
+
 /// The newest directory names their logs.
 #[test]
 fn a_takeover_reads_no_lease_of_the_epochs_that_it_replays() {

@@ -1,9 +1,10 @@
-//! What a transaction on [wide rows with random keys](super::invoices) costs, when few of them fit in memory.
+//! What a transaction on [wide rows with random keys](super::invoices) costs, when few of them fit in memory, or none has been used.
 
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use rand::seq::IndexedRandom;
+use tokio::time::{Instant, sleep};
 
 use super::{
     Findings, Site,
@@ -11,12 +12,14 @@ use super::{
     site, traffic,
 };
 use crate::{
-    bench::pool::Pool,
+    bench::{meter::Durations, pool::Pool},
     cluster::{Cache, Cluster, Metrics},
     units::{duration, size},
 };
 
 const MOST_P99_MS: f64 = 250.0;
+/// For a first answer, when the node has had no time to fetch anything.
+const MOST_COLD_P99_MS: f64 = 450.0;
 /// Beyond it a higher rate would only queue.
 const SATURATED_MS: f64 = 2_000.0;
 const LOADERS: usize = 6;
@@ -75,6 +78,10 @@ async fn totals(cluster: &Cluster) -> Result<[f64; TOTALS.len()]> {
     ])
 }
 
+fn databases(size: u64, each: u64) -> Vec<Arc<Database>> {
+    (0..size.div_ceil(each.max(1)).max(1)).map(|number| Database::new(each, number)).collect()
+}
+
 /// Leaves the node with this `memory`, and with all the data on its disk if that has the room.
 async fn load(cluster: &Cluster, databases: &[Arc<Database>], memory: u64) -> Result<()> {
     let restart = async |memory: u64, snapshot_after: Duration| {
@@ -109,8 +116,7 @@ impl Billing {
     async fn serve(&self, site: &Site, memory: u64, findings: &mut Findings) -> Result<Option<f64>> {
         let flags = format!("--threads {} --http-listen 127.0.0.1:0", self.node_threads);
         let cluster = site.cluster(1, &flags).await?;
-        let count = self.size.div_ceil(self.each.max(1)).max(1);
-        let databases = Vec::from_iter((0..count).map(|number| Database::new(self.each, number)));
+        let databases = databases(self.size, self.each);
         load(&cluster, &databases, memory).await?;
         let name = format!("{} MiB", memory >> 20);
         let time = tokio::select! {
@@ -163,5 +169,53 @@ impl Billing {
             traffic::offer::<{ KINDS.len() }, _>(rate, |elapsed| elapsed >= self.duration, next).await?;
         let worst = latency.iter().map(|it| it.p99_ms).fold(0.0, f64::max);
         Ok((worst, latency.iter().map(|it| it.count as f64).sum()))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Waking {
+    /// The size of all databases together. They are on one node
+    #[arg(long, env = "BUCKETBOUND_SIZE", default_value = "2GB", value_parser = size)]
+    size: u64,
+    /// The size of each
+    #[arg(long, env = "BUCKETBOUND_EACH", default_value = "40MB", value_parser = size)]
+    each: u64,
+    /// How long the node is left alone after its start, for each series
+    #[arg(long, env = "BUCKETBOUND_QUIET", value_delimiter = ',', default_value = "1s,2m", value_parser = duration)]
+    quiet: Vec<Duration>,
+    /// Starts in each series. Every database gets one transaction after each
+    #[arg(long, env = "BUCKETBOUND_STARTS", default_value_t = 4)]
+    starts: usize,
+}
+
+impl Waking {
+    pub async fn run(self, site: &Site, findings: &mut Findings) -> Result<()> {
+        let cluster = site.cluster(1, "--cache-size 100GB").await?;
+        let databases = databases(self.size, self.each);
+        load(&cluster, &databases, 1 << 30).await?;
+        cluster
+            .node(0)
+            .set_variable("BUCKETBOUND_SNAPSHOT_AFTER", format!("{}s", PROMPT_SNAPSHOTS.as_secs()));
+        for &quiet in &self.quiet {
+            let mut times: [Durations; KINDS.len()] = Default::default();
+            for start in 0..self.starts {
+                site::restart_all_empty(&cluster).await?;
+                sleep(quiet).await;
+                let pool = site::connect(&cluster, 1).await?;
+                for (database, turn) in databases.iter().zip(start..) {
+                    let (kind, began) = (turn % KINDS.len(), Instant::now());
+                    database.transact(&pool, KINDS[kind]).await?;
+                    times[kind].record(began.elapsed());
+                }
+                // A database that has gone idle has long had its snapshot.
+                site::await_collection(&cluster).await?;
+            }
+            let bar = if quiet < Duration::from_secs(60) { MOST_COLD_P99_MS } else { MOST_P99_MS };
+            for (kind, times) in KINDS.iter().zip(times) {
+                let name = format!("after {quiet:?}: {kind:?}").to_lowercase();
+                findings.note_latency(&name, times.percentiles(), Some(bar));
+            }
+        }
+        invoices::audit(&site::connect(&cluster, LOADERS).await?, &databases).await
     }
 }

@@ -50,6 +50,8 @@ enum Case {
     Uploads(uploads::Uploads),
     /// Serve wide rows with uuid keys, all equally busy, at rising rates, with data beyond memory and within it
     Billing(billing::Billing),
+    /// Time the first answer of each of those databases, on a node that has started with an empty disk
+    Waking(billing::Waking),
     /// Delete one row in each database, and count what is uploaded again, before and after VACUUM FULL
     Purge(purge::Purge),
     /// Kill every node under month-end load, over real data and a finite bucket, and restart them
@@ -83,6 +85,7 @@ pub async fn run(Args { case, site, json }: Args) -> Result<()> {
         Case::Keys(case) => case.run(&site, &mut findings).await,
         Case::Uploads(case) => case.run(&site, &mut findings).await,
         Case::Billing(case) => case.run(&site, &mut findings).await,
+        Case::Waking(case) => case.run(&site, &mut findings).await,
         Case::Purge(case) => case.run(&site, &mut findings).await,
         Case::Restart(case) => case.run(&site, &mut findings).await,
         Case::Cold(case) => case.run(&site, &mut findings).await,

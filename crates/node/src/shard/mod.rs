@@ -42,6 +42,7 @@ pub mod streams;
 mod underway;
 pub mod unowned;
 pub mod uploads;
+pub mod warming;
 pub mod write;
 pub mod write_rate;
 pub mod written;

@@ -52,8 +52,8 @@ impl UnownedGroups {
         recovery: &Arc<Recovery>,
         shards: &Arc<Shards>,
         snapshotter: &Arc<Snapshotter>,
-    ) -> Self {
-        Self {
+    ) -> Arc<Self> {
+        Arc::new(Self {
             shared: cx.shared.clone(),
             host: cx.host.clone(),
             bucket: cx.bucket.for_class(Class::Background),
@@ -62,11 +62,11 @@ impl UnownedGroups {
             recovery: recovery.clone(),
             shards: shards.clone(),
             snapshotter: snapshotter.clone(),
-        }
+        })
     }
 
     /// While no node comes or goes, no group can lose its owner, and this sends ever less.
-    pub async fn keep_claiming(self) {
+    pub async fn keep_claiming(self: Arc<Self>) {
         let (mut walked, mut repeats, mut repeat_at) = (None, 0, Instant::default());
         loop {
             self.host.sleep(REST).await;
@@ -97,8 +97,7 @@ impl UnownedGroups {
             let pace = self.host.sleep(walk / count as u32);
             let groups = protocol::groups_in(&self.bucket, folder.clone());
             let (groups, (), ()) = tokio::join!(biased; groups, self.sweep(&folder), pace);
-            let ours = groups.into_keys().filter(|&group| self.shards.expect_route(group, false).is_ok());
-            is_complete &= !join_all(ours.map(|group| self.claim(group))).await.contains(&false);
+            is_complete &= self.claim_ours(groups.into_keys()).await;
             if was_backup {
                 let traces = Target::traces_beside(&self.bucket, &folder).await.into_iter();
                 let ours = traces.filter(|(id, _)| self.shards.expect_route(id.group(), false).is_ok());
@@ -107,6 +106,23 @@ impl UnownedGroups {
             }
         }
         is_complete
+    }
+
+    /// The walk's claims alone, one folder right after another for as long as it `may_go_on`. Returns whether it has made all.
+    pub async fn claim_all(&self, may_go_on: impl Fn() -> bool) -> bool {
+        let mut is_complete = true;
+        for folder in keys::group_folders() {
+            if !may_go_on() {
+                return false;
+            }
+            is_complete &= self.claim_ours(protocol::groups_in(&self.bucket, folder).await.into_keys()).await;
+        }
+        is_complete
+    }
+
+    async fn claim_ours(&self, groups: impl Iterator<Item = GroupId>) -> bool {
+        let ours = groups.filter(|&group| self.shards.expect_route(group, false).is_ok());
+        !join_all(Vec::from_iter(ours.map(|group| self.claim(group)))).await.contains(&false)
     }
 
     /// A backup's uploads cannot be told from ours by their keys. So the name gets a snapshot, and its expiry deletes them.
