@@ -17,10 +17,10 @@ use crate::{
         call::{Caller, Handler, Origin, Recipient},
         deadline::Deadline,
         message::{Load, Notice, Reply, Request, Response, Task},
-        place::LOCK_PATIENCE,
-        refusal::{Cause, Refusal},
+        place::{LOCK_PATIENCE, OUTLASTS_A_HANDOVER},
+        refusal::{Cause, Need, Refusal},
     },
-    shard::state::Shard,
+    shard::state::{Shard, Tenure},
     txn::{participant::Order, past::Question, repin::Repinning},
 };
 
@@ -110,6 +110,10 @@ impl Handler for Incarnation {
             Request::Confirm => Box::pin(async move {
                 let agree = |()| Ok(self.placement.agree_to_take()?);
                 plain(self.prover.confirm().await.and_then(agree).map(|()| Reply::Done))
+            }),
+            Request::Expect(arriving) => Box::pin(async move {
+                let is_ready = self.shards.head_starts.expect(*arriving).await;
+                plain(is_ready.then_some(Reply::Done).ok_or(Cause::BucketSlow.into()))
             }),
             Request::MayGive(node) => {
                 Box::pin(std::future::ready(plain(Ok(Reply::MayGive(self.placement.may_give_to(node))))))
@@ -205,7 +209,7 @@ impl Handler for Incarnation {
             Notice::Workload(node, report) => self.mapper.hear(node, report),
             Notice::Leased(lease) => self.shards.groups.expect(*lease),
             Notice::Succeed(term) => self.sequencing.succeed(term),
-            Notice::Succeeded(term) => self.sequencing.hear_of(term, self.host.now()),
+            Notice::Succeeded(term) => self.sequencing.hear_of_planned(term),
             Notice::MapChanged => {
                 let members = self.members.clone();
                 self.host.duty(async move { members.refresh().await });
@@ -313,7 +317,13 @@ impl Incarnation {
         let (patience, mut is_open) = (task.patience_for_opening(deadline.left(self.host.now())), false);
         let entered = {
             let admitted = pin!(async {
-                let opened = self.shards.open(shard, creates, resolve, patience).await;
+                let mut opened = self.shards.open(shard, creates, resolve, patience).await;
+                if let Ok(paused) = &opened
+                    && paused.group.is_paused()
+                {
+                    Box::pin(self.outwait_handover(paused, task, deadline)).await?;
+                    opened = self.shards.open(shard, creates, false, patience).await;
+                }
                 let shard = match (opened, task) {
                     // The shard is ours to open, and the plan will open it along with the others.
                     (Err(Refusal::Unready(_)), Task::Coordinate(..)) => None,
@@ -340,6 +350,21 @@ impl Incarnation {
             Err(Refusal::Canceled) if !is_open => Err(Cause::Moving.into()),
             entered => entered,
         }
+    }
+
+    /// Keeps new work until its shard has moved or stayed. If it were refused, its client's node would keep asking, and
+    /// a payment would take its other lock each time.
+    async fn outwait_handover(&self, shard: &Shard, task: &Task, deadline: Deadline) -> Result<(), Refusal> {
+        match task {
+            Task::Run(part, _) if !part.may_write() && shard.state.lock().tenure != Tenure::Left => {
+                return Ok(());
+            }
+            Task::Lock(bid, _) if !bid.wait.is_first() => return Err(Need::OpenShard.into()),
+            Task::Run(..) | Task::Coordinate(_) | Task::Lock(..) | Task::Rehearse(_) => {}
+            _ => return Ok(()),
+        }
+        let patience = OUTLASTS_A_HANDOVER.saturating_sub(deadline.spent(self.host.now()));
+        Ok(self.host.timeout(patience, shard.group.outwait_pause()).await.ok_or(Cause::Moving)?)
     }
 
     async fn as_owner(

@@ -22,7 +22,7 @@ use crate::{
     manifest::{self, Era, Manifest, Object, PurgeOwed, Root, SnapshotName, Tail},
     pack::{Address, Packer, Spot},
     page::PAGE_SIZE,
-    publish::Draft,
+    publish::{Draft, Way},
     purge::Purge,
     snapshot::{Contents, Snapshot},
     store::Urgency,
@@ -45,6 +45,8 @@ pub struct Archive {
     purge: Option<Purge>,
     /// That of the last image that was shrunk.
     shrunk_through: Generation,
+    /// Whether the shard waits for its next snapshot, which is then one request if it can be.
+    pub is_awaited: bool,
 }
 
 /// All that it takes to open a snapshot.
@@ -124,12 +126,24 @@ impl PageStore {
         newest: Option<Head>,
         epoch: u64,
     ) -> Result<(Archive, Image, Option<Bytes>), PageError> {
-        self.open_with(prefix, newest, epoch, Urgency::Opening).await
+        self.open_after(None, prefix, newest, epoch).await
+    }
+
+    /// The same. If the snapshot descends from that of an `earlier` archive, it finds what was cached for that one.
+    pub async fn open_after(
+        self: &Arc<Self>,
+        earlier: Option<&Archive>,
+        prefix: &str,
+        newest: Option<Head>,
+        epoch: u64,
+    ) -> Result<(Archive, Image, Option<Bytes>), PageError> {
+        self.open_with(prefix, newest, epoch, Urgency::Opening, earlier.and_then(|it| it.newest.as_deref()))
+            .await
     }
 
     /// A snapshot's image for one read, with nothing fetched ahead.
     pub async fn glance(self: &Arc<Self>, prefix: &str, head: Head) -> Result<Image, PageError> {
-        Ok(self.open_with(prefix, Some(head), u64::MAX, Urgency::Glance).await?.1)
+        Ok(self.open_with(prefix, Some(head), u64::MAX, Urgency::Glance, None).await?.1)
     }
 
     async fn open_with(
@@ -138,6 +152,7 @@ impl PageStore {
         newest: Option<Head>,
         epoch: u64,
         urgency: Urgency,
+        earlier: Option<&Snapshot>,
     ) -> Result<(Archive, Image, Option<Bytes>), PageError> {
         let shelf = self.shelf(prefix, Lenders::default());
         let mut archive = Archive {
@@ -153,6 +168,7 @@ impl PageStore {
             purge_owed: None,
             purge: None,
             shrunk_through: Generation::default(),
+            is_awaited: false,
         };
         let Some(newest) = newest else {
             return Ok((archive, Image::empty(), None));
@@ -167,12 +183,19 @@ impl PageStore {
         let head_bytes = head.len();
         let mut manifest = self.compute(head_bytes, move || Manifest::decode(&address.key, &head)).await?;
         let contents = Contents::take(&mut manifest);
-        if manifest.root.lenders != archive.shelf.lenders {
+        // Unless a fork came between them, a number means the same to both.
+        let ancestor = earlier.filter(|earlier| {
+            manifest.root.ancestors.iter().any(|it| it.nonce == earlier.nonce)
+                && manifest.root.lenders == earlier.shelf.lenders
+        });
+        if let Some(ancestor) = ancestor {
+            archive.shelf = ancestor.shelf.clone();
+        } else if manifest.root.lenders != archive.shelf.lenders {
             archive.shelf = self.shelf(prefix, manifest.root.lenders.clone());
         }
         let snapshot =
             archive.install(&manifest, (head_bytes as u32, newest.spot), Generation::next(), &contents);
-        if will_serve && !contents.root.objects.is_empty() {
+        if will_serve && ancestor.is_none() && !contents.root.objects.is_empty() {
             self.prefetcher.enqueue(&archive.shelf);
         }
         archive.staging.number_above(snapshot.number);
@@ -342,8 +365,9 @@ impl Archive {
         let before = footing.as_deref().zip(footing_root.as_deref());
         // If this snapshot fails, the next is an ordinary one, which reads less.
         let purge = self.purge.take();
+        let way = if self.is_awaited { Way::AtOnce } else { Way::Usual(packer.as_ref()) };
         let Draft { mut root, superseded, purge, .. } =
-            Draft::write(&shelf, &image, before, &self.staging, purge, past.stamp, packer.as_ref()).await?;
+            Draft::write(&shelf, &image, before, &self.staging, purge, past.stamp, way).await?;
         root.wide |= old_root.as_ref().map_or(previous.is_some(), |old| old.wide);
         let earlier = old_root.as_ref().map_or(&[][..], |old| &old.ancestors);
         root.ancestors = previous.as_ref().map(|it| chain::ancestors(earlier, it.link())).unwrap_or_default();

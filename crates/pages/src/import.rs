@@ -21,7 +21,7 @@ use crate::{
     manifest::{self, Era, Manifest, Object, Root, SnapshotName},
     newest_manifest,
     pack::Address,
-    publish::Draft,
+    publish::{Draft, Way},
     snapshot::{Contents, Snapshot},
     store::{Urgency, Wanted},
 };
@@ -91,8 +91,15 @@ impl PageStore {
         let (staging, origin) = (Staging::new(&shelf, epoch), image.0.base.as_deref());
         let origin_root = root_of(origin).await?;
         origin.inspect(|origin| staging.number_above(origin.number));
-        let draft =
-            Draft::write(&shelf, image, origin.zip(origin_root.as_deref()), &staging, None, stamp, None);
+        let draft = Draft::write(
+            &shelf,
+            image,
+            origin.zip(origin_root.as_deref()),
+            &staging,
+            None,
+            stamp,
+            Way::Usual(None),
+        );
         let last = self.import_of(prefix, epoch.checked_sub(1).filter(|_| builds_on_last));
         let (Draft { mut root, .. }, last) = futures::try_join!(draft, last)?;
         root.ancestors.clear();

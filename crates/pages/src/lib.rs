@@ -64,6 +64,7 @@ mod tuning;
 mod upload;
 mod vfs;
 mod warm;
+mod working_set;
 
 pub use archive::{Archive, Head, Published, newest_manifest};
 use bucket::envelope::Corrupt;

@@ -42,6 +42,17 @@ const PARALLEL_BATCHES: usize = 4;
 /// The snapshot before this one, and its root.
 pub type Previous<'a> = (&'a Snapshot, &'a Root);
 
+/// A snapshot that is awaited has so many times the usual room for changed pages in its manifest.
+const ROOM_WHEN_AWAITED: usize = 32;
+
+#[derive(Clone, Copy)]
+pub enum Way<'a> {
+    /// Its small uploads go to the packer, if there is one.
+    Usual(Option<&'a Packer>),
+    /// It spills only if it must, and leaves compaction to the next.
+    AtOnce,
+}
+
 pub struct Draft<'a> {
     shelf: &'a Arc<Shelf>,
     /// It stands on the previous snapshot, if on any.
@@ -64,7 +75,7 @@ impl<'a> Draft<'a> {
         staging: &Staging,
         purge: Option<Purge>,
         stamp: Stamp,
-        packer: Option<&Packer>,
+        way: Way<'_>,
     ) -> Result<Self, PageError> {
         let (tuning, page_count) = (&shelf.store.tuning, image.page_count());
         let changed: Vec<_> =
@@ -84,11 +95,14 @@ impl<'a> Draft<'a> {
         draft.displace(displaced.into_iter()).await?;
         let carried = draft.root.inline.iter().copied().filter(|it| *it <= page_count && !spare.contains(it));
         let mut inline: BTreeSet<_> = carried.chain(changed).collect();
-        let room = draft.root.warm_bytes.max(tuning.warm_bytes).saturating_add(tuning.inline_bytes);
-        if draft.has_more_to_purge()
-            || compact::excess(&draft.root, image.0.stored_pages()) > 0
-            || !fits(image, &inline, room).await?
-        {
+        let (packer, inline_bytes, must_compact) = match way {
+            Way::Usual(packer) => {
+                (packer, tuning.inline_bytes, compact::excess(&draft.root, image.0.stored_pages()) > 0)
+            }
+            Way::AtOnce => (None, tuning.inline_bytes.saturating_mul(ROOM_WHEN_AWAITED), false),
+        };
+        let room = draft.root.warm_bytes.max(tuning.warm_bytes).saturating_add(inline_bytes);
+        if draft.has_more_to_purge() || must_compact || !fits(image, &inline, room).await? {
             let mut uploader = Uploader::new(shelf, staging, packer, wide, draft.root.section_pages);
             inline = draft.spill(inline, staging.through(image), &mut uploader).await?;
             uploader.finish().await;

@@ -256,6 +256,12 @@ impl Snapshot {
         Some(page)
     }
 
+    /// The page if it is in memory, and whether it rides in the manifest. It counts as no use.
+    pub fn peek(&self, number: PageNumber, cursor: &mut Cursor) -> Option<(Page, bool)> {
+        let place = self.holds(number).then(|| self.cached_place(number, cursor))??;
+        Some((self.shelf.peek_page(self.cache_key(number, place))?, place == Place::Inline))
+    }
+
     fn cached_place(&self, number: PageNumber, cursor: &mut Cursor) -> Option<Place> {
         if cursor.root.is_none() {
             cursor.root = self.cached_root();

@@ -35,7 +35,7 @@ pub(crate) struct Pace {
 impl Pace {
     pub const OF_A_LOG: Self = Self { worthwhile: 20.0, narrowest: 1.0, widest: 6.0 };
     /// There is one sequencer to many logs, so its PUTs are the cheapest way to make payments quicker.
-    pub const OF_A_TERM: Self = Self { worthwhile: 3.0, narrowest: 0.35, widest: 2.3 };
+    pub const OF_A_TERM: Self = Self { worthwhile: 2.0, narrowest: 0.35, widest: 2.3 };
 }
 
 #[derive(Default)]

@@ -18,7 +18,7 @@ use crate::{
     sickness::{starve, stutter},
 };
 
-const LIMIT: Duration = millis(250);
+pub const LIMIT: Duration = millis(250);
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 enum Fault {
@@ -32,6 +32,10 @@ enum Fault {
     Limp,
     /// It stops for 200 ms in every second
     Stall,
+    /// It stops for 20 ms in every 120, which aborts nothing, and is enough to be struck off
+    Lag,
+    /// It is shut down, and hands its databases over
+    Leave,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -86,6 +90,8 @@ impl Drill {
             Fault::CutFromPeers => {}
             Fault::CutFromBucket => cluster.bucket.set_reachable(node, false),
             Fault::Stall => stutter(cluster, node, [millis(200), millis(800)], lasts).await,
+            Fault::Lag => stutter(cluster, node, [millis(20), millis(100)], lasts).await,
+            Fault::Leave => cluster.shut_down(node).await,
             Fault::Limp => stutter(cluster, node, [millis(180), millis(20)], lasts).await,
         }
     }

@@ -362,6 +362,11 @@ impl Process {
         self.resume();
     }
 
+    /// Counts work as done here, while its tasks go on.
+    pub fn charge(&self, time: Duration) {
+        self.executor.with(self.id, |tenant, _| tenant.toiled += time);
+    }
+
     pub fn kill(&self) {
         let tenant = self.executor.state.lock().living.remove(&self.id);
         drop(tenant);

@@ -1,6 +1,6 @@
 //! The month-end mix on the simulated clock: what each kind of transaction waits, and what its requests cost.
 //!
-//! Work takes no time here, so these are the waits of the protocol alone. A busy machine cannot disturb them, and a
+//! Work takes no time here unless it is [asked to](crate::processors), so these are the waits of the protocol alone. A busy machine cannot disturb them, and a
 //! real cluster can only add to them.
 
 use std::{
@@ -21,8 +21,10 @@ use tokio::sync::Semaphore;
 
 use crate::{
     Census, Cluster, Executor, Setup, Verb,
-    drill::{Drill, Toll, percentile},
-    millis, secs,
+    drill::{Drill, LIMIT, Toll, percentile},
+    millis,
+    processors::Processors,
+    secs,
     stories::watched_trio,
 };
 
@@ -34,17 +36,26 @@ const WARM_UP: Duration = secs(3);
 pub struct Forecast {
     #[arg(long, default_value_t = 3)]
     nodes: usize,
-    /// How many of them own databases. Work takes no time here, so load adds none [default: as a new cluster begins]
+    /// How many of them own databases. Load adds none unless work takes time [default: as a new cluster begins]
     #[arg(long)]
     owners: Option<usize>,
     /// Transactions a second: half reads, 40% writes and 10% payments
     #[arg(long, default_value_t = 200)]
     rate: u32,
+    /// The load begins at this fraction of the rate, and has all of it as the measuring begins
+    #[arg(long, default_value_t = 1, value_name = "TIMES", value_parser = clap::value_parser!(u32).range(1..))]
+    rises: u32,
+    /// What a transaction costs the one processor of each owner that it needs
+    #[arg(long, default_value_t = 0)]
+    work_micros: u64,
     /// Send only the payments among those, which is far quicker to simulate
     #[arg(long)]
     only_payments: bool,
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(2..))]
     merchants: u32,
+    /// Give each merchant so many customers, one of whom each transaction changes or reads
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    customers: u32,
     /// Simulated seconds to measure
     #[arg(long, default_value_t = 20)]
     seconds: u64,
@@ -93,6 +104,21 @@ impl Figures {
             .map(|it| it.get((it.len() as f64 * share) as usize).copied().unwrap_or_default())
     }
 
+    /// How many reads, writes and payments took longer than 250 ms.
+    pub fn late(&self) -> [usize; 3] {
+        self.waits.each_ref().map(|waits| waits.iter().filter(|&&wait| wait > LIMIT).count())
+    }
+
+    /// How many tries were refused, or followed an abort.
+    pub fn setbacks(&self) -> u64 {
+        self.refused as u64 + self.aborted
+    }
+
+    /// How often a group got a new lease. Each has a witness.
+    pub fn moves(&self) -> u64 {
+        self.requests.get(&(Verb::Create, "/lease/")).map_or(0, |count| count / 2)
+    }
+
     pub fn p99_by_second(&self) -> &[Duration] {
         &self.p99_by_second
     }
@@ -124,6 +150,12 @@ impl fmt::Display for Figures {
             f,
             "in ms at p50/p99/p99.9. {} tries were refused, and {} followed an abort",
             self.refused, self.aborted
+        )?;
+        writeln!(
+            f,
+            "{:?} of those kinds took over {LIMIT:?}, and groups moved {} times",
+            self.late(),
+            self.moves()
         )?;
         self.toll.iter().try_for_each(|toll| writeln!(f, "{toll}"))?;
         let p99s = Vec::from_iter(self.p99_by_second.iter().map(Duration::as_millis));
@@ -170,7 +202,7 @@ impl Forecast {
             let has_map = |node| cluster.role(node).is_some_and(|it| it.map.is_some());
             cluster.until(secs(10), async || cluster.machines().all(has_map)).await;
         }
-        let clients = &Clients::new(cluster, self.merchants, self.connections);
+        let clients = &Clients::new(cluster, self);
         let merchants = || stream::iter(0..self.merchants as usize).map(Ok);
         merchants().try_for_each_concurrent(20 * self.nodes, |merchant| clients.create(merchant)).await?;
         cluster.bucket.link.resize(self.capacity);
@@ -179,7 +211,8 @@ impl Forecast {
         let (world, time, waits) = (&cluster.world, secs(self.seconds), &RefCell::<[Vec<_>; 3]>::default());
         let from = world.now() + WARM_UP;
         let arrivals = stream::unfold(world.now(), async |last| {
-            let due = last + secs(1).mul_f64(-(1.0 - clients.fraction()).ln()) / self.rate;
+            let mean_gap = secs(if last < from { self.rises.into() } else { 1 });
+            let due = last + mean_gap.mul_f64(-(1.0 - clients.fraction()).ln()) / self.rate;
             world.sleep_until(due).await;
             (due < from + time).then_some((Ok(due), due))
         });
@@ -235,6 +268,8 @@ impl Forecast {
 
 struct Clients<'a> {
     cluster: &'a Cluster,
+    customers: u32,
+    processors: Processors<'a>,
     idle: RefCell<Vec<Vec<Client>>>,
     /// Each try waits its turn for a connection, and gives it back before it pauses.
     pool: Semaphore,
@@ -249,7 +284,10 @@ struct Clients<'a> {
 type Client = Connection<Box<dyn Stream>>;
 
 impl<'a> Clients<'a> {
-    fn new(cluster: &'a Cluster, merchants: u32, connections: Option<usize>) -> Self {
+    fn new(
+        cluster: &'a Cluster,
+        &Forecast { merchants, customers, connections, work_micros, .. }: &Forecast,
+    ) -> Self {
         let weights = Vec::from_iter((1..=merchants).scan(0.0, |sum, rank| {
             *sum += f64::from(rank).powf(-ZIPF);
             Some(*sum)
@@ -258,6 +296,8 @@ impl<'a> Clients<'a> {
             (Vec::from_iter(cluster.machines().map(|_| Vec::new())), vec![(0, 0); weights.len()]);
         Self {
             cluster,
+            customers,
+            processors: Processors::new(cluster, Duration::from_micros(work_micros)),
             idle: idle.into(),
             pool: Semaphore::new(connections.unwrap_or(usize::MAX).clamp(1, Semaphore::MAX_PERMITS)),
             weights,
@@ -322,13 +362,28 @@ impl<'a> Clients<'a> {
     }
 
     async fn create(&self, merchant: usize) -> Result<(), String> {
-        let table = format!("CREATE TABLE m{merchant}.books AS SELECT 0::bigint AS cents, ''::text AS note");
+        let table = match self.customers {
+            1 => format!("CREATE TABLE m{merchant}.books AS SELECT 0::bigint AS cents, ''::text AS note"),
+            count => format!(
+                "CREATE TABLE m{merchant}.books (id int PRIMARY KEY, cents bigint, note text);
+                 INSERT INTO m{merchant}.books
+                 SELECT id, 0, md5(id::text) || repeat(' ', 160) FROM generate_series(1, {count}) id"
+            ),
+        };
         self.send(&format!("CREATE DATABASE m{merchant}; {table}"), &[]).await.map(drop)
     }
 
-    async fn balance(&self, merchant: usize) -> Result<Option<i64>, String> {
-        let answers = self.send(&format!("SELECT cents FROM m{merchant}.books"), &[]).await?;
-        Ok(answers[0].rows.first().and_then(|row| row.integer(0)))
+    /// A clause that picks one of them.
+    fn customer(&self) -> String {
+        match self.customers {
+            1 => String::new(),
+            count => format!(" WHERE id = {}", self.cluster.dice.within(1..count as usize + 1)),
+        }
+    }
+
+    async fn balance(&self, merchant: usize, clause: &str) -> Result<Option<i64>, String> {
+        let answers = self.send(&format!("SELECT cents FROM m{merchant}.books{clause}"), &[]).await?;
+        Ok(answers[0].rows.iter().map(|row| row.integer(0)).reduce(|sum, it| Some(sum? + it?)).flatten())
     }
 
     /// Returns the index of its kind, unless it was left out.
@@ -343,14 +398,25 @@ impl<'a> Clients<'a> {
         };
         let legs = match self.cluster.dice.within(0..10) {
             0..9 if only_payments => return Ok(None),
-            0..5 => return self.balance(merchant).await.inspect(|_| note(&[merchant])).map(|_| Some(0)),
+            0..5 => {
+                self.processors.work_for(merchant).await;
+                self.balance(merchant, &self.customer()).await?;
+                note(&[merchant]);
+                return Ok(Some(0));
+            }
             5..9 => vec![(merchant, 7)],
             _ => vec![(merchant, -5), (others.next().expect("there are two at least"), 5)],
         };
+        for &(merchant, _) in &legs {
+            self.processors.work_for(merchant).await;
+        }
         // The note gives each entry about the size of an invoice's.
         let update = |(merchant, cents): &(usize, i64)| {
             let note = String::from_iter((0..12).map(|_| format!("{:016x}", self.cluster.dice.bits())));
-            format!("UPDATE m{merchant}.books SET cents = cents + {cents}, note = '{note}';")
+            format!(
+                "UPDATE m{merchant}.books SET cents = cents + {cents}, note = '{note}'{};",
+                self.customer()
+            )
         };
         self.send(&String::from_iter(legs.iter().map(update)), &legs).await?;
         legs.iter().for_each(|&(merchant, cents)| self.cents.borrow_mut()[merchant].0 += cents);
@@ -359,7 +425,7 @@ impl<'a> Clients<'a> {
     }
 
     async fn audit(&self, merchant: usize) -> Result<(), String> {
-        let (found, (expected, doubt)) = (self.balance(merchant).await?, self.cents.borrow()[merchant]);
+        let (found, (expected, doubt)) = (self.balance(merchant, "").await?, self.cents.borrow()[merchant]);
         let is_right = found.is_some_and(|found| found.abs_diff(expected) <= doubt);
         is_right.then_some(()).ok_or_else(|| format!("m{merchant} has {found:?} of {expected}"))
     }

@@ -34,6 +34,7 @@ mod network;
 mod overload;
 mod partial;
 mod past;
+mod processors;
 mod restart;
 mod run;
 mod setup;

@@ -11,7 +11,7 @@ use host::Instant;
 use crate::rpc::{
     deadline::Deadline,
     message::{Footing, Task},
-    place::LOCK_PATIENCE,
+    place::{LOCK_PATIENCE, OUTLASTS_A_HANDOVER},
     refusal::{Cause, Refusal},
 };
 
@@ -73,8 +73,7 @@ impl Tries {
             // A transaction across shards is aborted as soon as one log is late, to spare the other shards. Its client
             // need not hear of a stall that is over by now.
             (BucketSlow, Task::Coordinate(..)) => LOCK_PATIENCE / 2,
-            // This outlasts a handover.
-            (Rewound | Moving | QueueMoved | Outrun | Superseded, _) => LOCK_PATIENCE / 4,
+            (Rewound | Moving | QueueMoved | Outrun | Superseded, _) => OUTLASTS_A_HANDOVER,
             // The step may have changed its overlay, or may yet.
             (Unreachable, Task::Step { .. }) => Duration::ZERO,
             // It may be the request that kills them, and it must not be taken to every node in turn.

@@ -85,8 +85,8 @@ impl From<Parcel> for Frame {
     }
 }
 
-/// Whether a frame may wait a moment for company. Only the call that begins a whole transaction may, and the end
-/// of a pin that holds no locks.
+/// Whether a frame may wait a moment for company. Only the call that begins a whole transaction on one shard may, and
+/// the end of a pin that holds no locks. A payment has the least time to spare.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Haste {
     Urgent,
@@ -96,16 +96,7 @@ pub enum Haste {
 impl Haste {
     pub fn of_call(request: &Request) -> Self {
         match request {
-            Request::Owner { task: task @ (Task::Run(..) | Task::Coordinate(..)), .. }
-                if task.begins().is_some() =>
-            {
-                Self::Patient
-            }
-            Request::Owner { task: Task::Lock(bid, _), .. }
-                if bid.wait.is_first() && !bid.part.course.stops_writers =>
-            {
-                Self::Patient
-            }
+            Request::Owner { task: task @ Task::Run(..), .. } if task.begins().is_some() => Self::Patient,
             _ => Self::Urgent,
         }
     }

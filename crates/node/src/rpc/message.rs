@@ -13,6 +13,7 @@ use sql::{Answer, Description, Reservation, Shortage, Statement};
 use values::SqlError;
 
 use super::{
+    arrival::Arriving,
     changes::{Changes, Gathered, GroupsWindow, ShardWindow},
     fleet::{Scan, Scanned},
     news::{News, Poll},
@@ -312,6 +313,8 @@ pub enum Request {
     Deltas(Box<GroupsWindow>),
     /// Read a fleet table in these groups, each with whether to resolve its owner. From format 14.
     Scan(Arc<Scan>, Vec<(GroupId, bool)>),
+    /// Get ready for this shard, which we mean to hand to you. From format 14.
+    Expect(Box<Arriving>),
 }
 
 impl Request {

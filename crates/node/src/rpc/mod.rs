@@ -3,6 +3,7 @@
 //! Every node keeps one link to every other, so all of them notice at once when a process dies. A call to
 //! the node itself takes the same path without the network, so no other code asks whether a shard is local.
 
+pub mod arrival;
 pub mod batch;
 pub mod call;
 pub mod changes;

@@ -8,6 +8,8 @@ use super::{plan::Heat, workload::has_maps};
 
 /// How long a transaction waits for its turn, its shards, locks and threads, in all, before its client hears 40001.
 pub const LOCK_PATIENCE: Duration = Duration::from_secs(4);
+/// So much of that may go on waiting for a shard to move.
+pub const OUTLASTS_A_HANDOVER: Duration = LOCK_PATIENCE.checked_div(4).unwrap();
 /// How long other locks may be kept waiting for slow work. Giving up at once would cost more than it saves,
 /// since most such work is over by then.
 pub const GRACE: Duration = Duration::from_millis(30);

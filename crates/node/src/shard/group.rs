@@ -9,7 +9,7 @@ use host::{Instant, Map, Set};
 use pages::Pack;
 use parking_lot::Mutex;
 use protocol::{Directory, Epoch, GroupId, Lease, ShardId};
-use tokio::sync::SetOnce;
+use tokio::sync::{Notify, SetOnce};
 
 use super::expires::Expires;
 use crate::rpc::message::Edition;
@@ -26,6 +26,9 @@ pub struct Group {
     /// Whether it [has enough names](has_packs).
     pub is_shared: AtomicBool,
     editions: AtomicU64,
+    /// A handover has stopped its shards, and will soon have ended one way or the other.
+    is_paused: AtomicBool,
+    pause_ended: Notify,
     pub state: Mutex<GroupState>,
     /// The newest revision that is stored. The lock is held while the next is written.
     pub filed: tokio::sync::Mutex<u32>,
@@ -76,6 +79,21 @@ impl Group {
         self.editions.fetch_add(1, SeqCst);
     }
 
+    pub fn is_paused(&self) -> bool {
+        self.is_paused.load(SeqCst)
+    }
+
+    pub fn set_paused(&self, is_paused: bool) {
+        self.is_paused.store(is_paused, SeqCst);
+        self.pause_ended.notify_waiters();
+    }
+
+    pub async fn outwait_pause(&self) {
+        while let (ended, true) = (self.pause_ended.notified(), self.is_paused()) {
+            ended.await;
+        }
+    }
+
     /// The directory as it ends.
     pub fn pass_on(&self) -> Directory {
         let mut state = self.state.lock();
@@ -96,6 +114,8 @@ impl Group {
             witnessed: Arc::default(),
             is_shared: is_shared.into(),
             editions: AtomicU64::new(0),
+            is_paused: false.into(),
+            pause_ended: Notify::new(),
             filed: directory.revision.into(),
             state: Mutex::new(GroupState {
                 directory,

@@ -1,14 +1,18 @@
 //! Giving a group to another living node: stop serving, let its shards settle, snapshot those that we have changed, and
 //! create the next lease.
 //!
-//! Nobody serves the group meanwhile, so whatever can take long is done first, and all the rest has one deadline.
+//! Nobody serves the group meanwhile, so whatever can take long is done first, and all the rest has one deadline. The taker
+//! [fetches](super::head_starts) what we have in memory before we stop. The last snapshot is one request, and the taker
+//! reads it while the lease is on its way. So writes wait for two round trips once the shard has settled, and reads for one.
 
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use bucket::Bucket;
 use futures::{FutureExt, future::join_all};
 use host::{Host, TICK};
-use protocol::{Arrival, Clock, IncarnationId, Lease, Log, Members, Settlement, ShardId, VOTE_TIME};
+use protocol::{
+    Arrival, Clock, IncarnationId, Lease, Log, Members, Record, Settlement, ShardId, Ticket, VOTE_TIME,
+};
 
 use super::{
     group::Group,
@@ -24,6 +28,7 @@ use crate::{
     health::{ANSWER_DEADLINE, Health},
     proof::Prover,
     rpc::{
+        arrival::Arriving,
         message::{Notice, Request, Task},
         peers::Peers,
         place::{Rank, Wait, Waiter},
@@ -38,8 +43,16 @@ use crate::{
 pub const STALLS_LAST: Duration = Duration::from_millis(1200);
 
 /// A handover that could wait is called off once it has stopped its group for this long, or for so many round trips.
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+pub const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const PAUSE_ROUND_TRIPS: u32 = 8;
+
+/// A shard with more changes than this gets a snapshot while it is still served.
+const MOST_DIRTY_BYTES: usize = 1 << 20;
+/// Its taker fetches so many pages for each transaction a second, which is what they touch in some ten seconds, up to a limit.
+const PAGES_FOR_EACH: f32 = 80.0;
+const MOST_PAGES: usize = 64 << 10;
+/// A busy shard changes while its taker fetches, and a large one takes long. We stop after so many rounds of that.
+const MOST_ROUNDS: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Reason {
@@ -100,7 +113,7 @@ impl Handovers {
         }
         // A node that is cut off from the bucket still answers pings, and looks invitingly idle.
         self.peers.call(to, Request::Confirm).await.map_err(|_| Cause::Unreachable)?.result?;
-        all(self.shards.open_in(group).iter().map(|shard| self.prepare(shard, reason))).await?;
+        all(self.shards.open_in(group).iter().map(|shard| self.prepare_both(shard, to, reason))).await?;
         self.host.timeout(STALLS_LAST, self.outwait_stalls()).await;
 
         if mem::replace(&mut group.state.lock().has_handover, true) {
@@ -126,6 +139,11 @@ impl Handovers {
         let ours = group.pass_on();
         let (garbage, next) =
             (ours.garbage(), ours.passed_on(Lease { holder: to, arrival: Arrival::HandedOver, clock }));
+        for shard in shards.iter().filter(|_| has_maps()) {
+            let (peers, expect) =
+                (self.peers.clone(), self.expect(shard, next.records.get(&shard.id), Vec::new()));
+            self.host.duty(async move { drop(peers.call(to, expect).await) });
+        }
         if !next.claim(&self.bucket).await {
             self.log.end("a successor claimed a group that we were handing over");
             return Err(Cause::Fenced.into());
@@ -144,6 +162,7 @@ impl Handovers {
         let in_use = BTreeSet::from_iter(shards.iter().map(|it| it.id.clone()).chain(locks.into_keys()));
         let open = |shard: &ShardId| self.peers.call(to, Request::for_owner(shard, Task::Exists, true));
         let (bucket, filer) = (self.bucket.clone(), self.shards.groups.filer.clone());
+        group.set_paused(false);
         join_all(in_use.iter().map(open)).await;
         self.host.duty(async move {
             // The taker has usually stored it by now, and a GET costs a twelfth of a PUT.
@@ -165,6 +184,7 @@ impl Handovers {
         let emptied = async {
             loop {
                 group.state.lock().is_leaving = true;
+                group.set_paused(true);
                 shards = self.shards.open_in(group);
                 all(shards.iter().map(|shard| self.stop_serving(shard))).await?;
                 let uploads = || join_all(shards.iter().map(|shard| uploaded(shard)));
@@ -198,6 +218,49 @@ impl Handovers {
         }
     }
 
+    /// Prepares the shard here, and has its taker fetch what we have of it in memory.
+    async fn prepare_both(
+        &self,
+        shard: &Arc<Shard>,
+        to: IncarnationId,
+        reason: Reason,
+    ) -> Result<(), Refusal> {
+        let may_warm = has_maps() && reason != Reason::SlowLog && to != self.log.writer();
+        let (rounds, patience) =
+            if self.can_wait(reason) { (MOST_ROUNDS, LONGEST_PAUSE) } else { (1, LONGEST_PAUSE / 4) };
+        for _ in 0..rounds {
+            self.prepare(shard, reason).await?;
+            let rate = shard.state.lock().traffic.rate(self.host.now());
+            let most = if may_warm { MOST_PAGES.min((rate * PAGES_FOR_EACH) as usize) } else { 0 };
+            let pages = shard.settled().state.working_set(most).await;
+            if pages.is_empty() {
+                break;
+            }
+            let record = shard.group.state.lock().directory.records.get(&shard.id).cloned();
+            let fetching = self.peers.call(to, self.expect(shard, record.as_ref(), pages));
+            let is_warm = match self.host.timeout(patience, fetching).await {
+                Some(response) => response.map_err(|_| Cause::Unreachable)?.result.is_ok(),
+                None => false,
+            };
+            if is_warm && shard.state.lock().unpublished_bytes() <= MOST_DIRTY_BYTES {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn expect(&self, shard: &Shard, record: Option<&Record>, pages: Vec<u32>) -> Request {
+        let (record, rates) =
+            (record.cloned().unwrap_or_default(), shard.state.lock().traffic.rates(self.host.now()));
+        Request::Expect(Box::new(Arriving {
+            shard: shard.id.clone(),
+            epoch: shard.epoch.next(),
+            record,
+            rates,
+            pages,
+        }))
+    }
+
     /// Does what can be done while we still serve, and fails if we would stop serving in vain.
     async fn prepare(&self, shard: &Arc<Shard>, reason: Reason) -> Result<(), Refusal> {
         let can_wait = self.can_wait(reason);
@@ -218,7 +281,7 @@ impl Handovers {
         } else if let Some(damage) = shard.state.lock().damage.clone() {
             return Err(damage);
         }
-        if dirty_bytes > 1 << 20 || can_wait && self.snapshotter.is_link_crowded() {
+        if dirty_bytes > MOST_DIRTY_BYTES || can_wait && self.snapshotter.is_link_crowded() {
             self.snapshotter.snapshot(shard).await?;
             // The next snapshot would be late too, with nobody serving the group meanwhile.
             if can_wait && self.host.now() - began > time_for(dirty_bytes) {
@@ -242,8 +305,12 @@ impl Handovers {
             drop(self.health.within_deadline(shard.archive.lock()).await?);
             return Ok(());
         }
-        let ticket = shard.state.lock().history.tip().read(&self.log);
-        let began = self.host.now();
+        // It needs no confirmation. If we have been replaced, the next lease is taken, or says what our sealed log does.
+        let (tip, began) = (shard.state.lock().history.tip(), self.host.now());
+        let ticket = Ticket { gate: tip.gate().clone(), depends_on: tip.depends_on };
+        if !ticket.gate.is_durable() {
+            self.log.hurry();
+        }
         if reason == Reason::SlowLog {
             let settlement = self.host.timeout(2 * LONGEST_OUTAGE, ticket.wait()).await;
             settlement.filter(|&it| it == Settlement::Settled).ok_or(Cause::BucketSlow)?;
@@ -309,6 +376,7 @@ fn resume<'a>(group: &Group, shards: impl IntoIterator<Item = &'a Arc<Shard>>) {
         }
     }
     group.state.lock().is_leaving = false;
+    group.set_paused(false);
 }
 
 /// If not, its record is still true.

@@ -150,7 +150,6 @@ impl Heir {
         if *estate.is_given_up.wait().await {
             self.open(&shard).await;
         }
-        self.shards.head_starts.lock().remove(&shard);
     }
 
     async fn open(&self, shard: &ShardId) {
@@ -176,7 +175,7 @@ impl Heir {
         };
         let head_start = rebuild.read_ahead(directory.records.get(shard)?.clone(), directory.epoch, log?);
         let head_start = Box::pin(head_start).await?;
-        self.shards.head_starts.lock().insert(shard.clone(), head_start);
+        self.shards.head_starts.keep(shard, head_start).await;
         Some(())
     }
 }

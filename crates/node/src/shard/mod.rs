@@ -16,6 +16,7 @@ pub mod filing;
 pub mod group;
 mod habit;
 pub mod handover;
+pub mod head_starts;
 pub mod heir;
 pub mod lock;
 pub mod lock_waits;

@@ -6,10 +6,10 @@ use bucket::{Bucket, Class, envelope::Corrupt};
 use futures::future::{Either, select};
 use host::{Host, Map};
 use pages::{Archive, Image};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use protocol::{
-    Arrival, Durability, GroupId, HeadStart, History, IncarnationId, Log, Rebuild, Rebuilt, Record, ShardId,
-    Timestamp, Version,
+    Arrival, Durability, GroupId, History, IncarnationId, Log, Rebuild, Rebuilt, Record, ShardId, Timestamp,
+    Version,
 };
 use tokio::sync::{Notify, SetOnce};
 use values::SqlState;
@@ -19,6 +19,7 @@ use super::{
     claims::{ATTEMPTS, Groups, NotClaimed, Purpose},
     expires::Expires,
     group::Group,
+    head_starts::{Expected, HeadStarts},
     row_locks::RowLocks,
     snapshots::Snapshotter,
     state::{Shard, database_in},
@@ -29,6 +30,7 @@ use crate::{
     cluster::{recovery::Recovery, routes::Router},
     health::Health,
     rpc::{
+        arrival::Rates,
         place::LOCK_PATIENCE,
         refusal::{Cause, Need, Refusal, unreadable},
     },
@@ -72,8 +74,7 @@ pub struct Shards {
     bequests: Arc<Bequests>,
     slots: RwLock<Map<ShardId, Slot>>,
     opened: Notify,
-    /// Our [heir](super::heir) adds and removes these.
-    pub head_starts: Mutex<Map<ShardId, HeadStart<(Archive, Image)>>>,
+    pub head_starts: Arc<HeadStarts>,
 }
 
 impl Shards {
@@ -100,7 +101,7 @@ impl Shards {
             bequests: bequests.clone(),
             slots: RwLock::default(),
             opened: Notify::new(),
-            head_starts: Mutex::default(),
+            head_starts: HeadStarts::new(cx),
         })
     }
 
@@ -332,7 +333,7 @@ impl Shards {
         let (recovery, snapshots) = (&self.recovery.logs, &Snapshotted(&self.shared.pages));
         let rebuild =
             Rebuild { bucket, recovery, snapshots, peers: &*self.recovery, shard: id, epoch: group.epoch };
-        let head_start = self.head_starts.lock().remove(id);
+        let Expected { head_start, rates } = self.head_starts.take(id).await;
         let rebuilt = match rebuild.run(&record, head_start).await {
             Ok(rebuilt) => rebuilt,
             Err(trouble) => {
@@ -348,7 +349,7 @@ impl Shards {
                 stand_in
             }
         };
-        self.install(group, id, rebuilt, &record).await
+        self.install(group, id, rebuilt, &record, rates).await
     }
 
     /// Fails unless the group's directory in our memory was the true one at the time of the call.
@@ -365,6 +366,7 @@ impl Shards {
         id: &ShardId,
         Rebuilt { snapshot, changes, version }: Rebuilt<(Archive, Image)>,
         record: &Record,
+        rates: Option<Rates>,
     ) -> Result<Arc<Shard>, Refusal> {
         if !*group.is_won.wait().await {
             return Err(Cause::Moving.into());
@@ -399,6 +401,9 @@ impl Shards {
         let closed = group.state.lock().closed.get(id).copied();
         closed.inspect(|&closed| shard.resume(closed));
         let state = shard.state.get_mut();
+        if let Some(rates) = rates {
+            state.traffic.resume(rates);
+        }
         (state.covered, state.dropped_by) = (covered, has_dropped.then_some(version));
         if let Some(chores) = record.chores.filter(|_| logs == 0) {
             state.expires = Expires::from_chores(chores, (now, self.shared.clock.bucket_time()));

@@ -367,14 +367,19 @@ impl Snapshotter {
         };
         // The snapshot may hold a payment of which only our log can tell its other side, if the decision is lost.
         let last_commit = shard.state.lock().history.last_commit();
-        if let Some(commit) = last_commit
-            && self.log.speak_of(&commit).wait().await != Durability::Durable
-        {
-            return Err(Cause::Fenced.into());
+        archive.is_awaited = shard.state.lock().tenure == Tenure::Leaving;
+        if let Some(spoken) = last_commit.map(|commit| self.log.speak_of(&commit)) {
+            if archive.is_awaited && !spoken.is_durable() {
+                self.log.hurry();
+            }
+            if spoken.wait().await != Durability::Durable {
+                return Err(Cause::Fenced.into());
+            }
         }
         let follows_drop = settled.state.is_empty() || shard.state.lock().awaits_snapshot_of_drop();
-        let may_pack =
-            !follows_drop && checkpoints::takes_part(&self.shared, &shard.group, &shard.state.lock());
+        let may_pack = !follows_drop
+            && !archive.is_awaited
+            && checkpoints::takes_part(&self.shared, &shard.group, &shard.state.lock());
         loop {
             let packer = may_pack.then(|| checkpoints::packer(&self.shared, &shard.group));
             let published = match archive

@@ -23,6 +23,7 @@ use super::{
 };
 use crate::config::Tuning;
 use crate::rpc::{
+    arrival::Rates,
     place::{LOCK_PATIENCE, Rank, Wait, Waiter},
     plan::Heat,
     plan::Part,
@@ -261,6 +262,16 @@ impl Shard {
         self.serve(now, |state| state.history.newest_durable())
     }
 
+    /// The same for a read that takes no lock and keeps nothing. That is served until the next lease may exist.
+    pub fn newest_durable_until_left(&self, now: Instant) -> Result<Tip<Image>, Cause> {
+        let mut state = self.state.lock();
+        if state.tenure == Tenure::Left || state.awaits_copy {
+            return Err(Cause::Moving);
+        }
+        state.traffic.count_use(now);
+        Ok(state.history.newest_durable())
+    }
+
     /// Counts one use of the shard, unless we have stopped serving it.
     pub fn serve<T>(&self, now: Instant, read: impl FnOnce(&State) -> T) -> Result<T, Cause> {
         self.serve_if(Some(now), read)
@@ -432,6 +443,17 @@ impl Traffic {
         let level = Heat::level(self.lock_rate);
         if !(-0.3..1.3).contains(&(level - f32::from(self.heat.0))) {
             self.heat = Heat(level as u8);
+        }
+    }
+
+    pub fn rates(&self, now: Instant) -> Rates {
+        Rates { uses: self.rate(now), locks: self.lock_rate(now), heat: self.heat }
+    }
+
+    /// Goes on from what its last owner measured.
+    pub fn resume(&mut self, Rates { uses, locks, heat }: Rates) {
+        if uses.is_finite() && locks.is_finite() {
+            (self.use_rate, self.lock_rate, self.heat) = (uses, locks, heat);
         }
     }
 

@@ -23,6 +23,21 @@ impl Snapshotted<'_> {
         });
         Some(Head { name: SnapshotName { epoch, count }, bytes: record.snapshot_bytes, spot })
     }
+
+    /// See [`PageStore::open_after`].
+    pub async fn open_after(
+        &self,
+        earlier: Option<&Archive>,
+        shard: &ShardId,
+        record: &Record,
+        epoch: Epoch,
+    ) -> Result<Opened<(Archive, Image)>, Damage> {
+        let prefix = keys::shard(shard);
+        let (archive, image, note) =
+            self.0.open_after(earlier, &prefix, Self::head(shard, record), epoch.0).await.map_err(trouble)?;
+        let version = note.map_or(Ok(Version::default()), |note| envelope::unwrap(&prefix, &note))?;
+        Ok(Opened { state: (archive, image), version })
+    }
 }
 
 impl Snapshots for Snapshotted<'_> {
@@ -39,11 +54,7 @@ impl Snapshots for Snapshotted<'_> {
         record: &Record,
         epoch: Epoch,
     ) -> Result<Opened<Self::State>, Damage> {
-        let prefix = keys::shard(shard);
-        let (archive, image, note) =
-            self.0.open_at(&prefix, Self::head(shard, record), epoch.0).await.map_err(trouble)?;
-        let version = note.map_or(Ok(Version::default()), |note| envelope::unwrap(&prefix, &note))?;
-        Ok(Opened { state: (archive, image), version })
+        self.open_after(None, shard, record, epoch).await
     }
 
     fn stand_in(&self) -> Bytes {

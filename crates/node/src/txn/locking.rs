@@ -376,7 +376,9 @@ impl Locking {
             highest = highest.max(Some((rank, &part.shard)));
             // A wave of aborts must not cross into a new term. The rehearsal waits for the earlier one's decisions.
             earliest = earliest.into_iter().chain(term).min();
-            if earliest.is_some() && earliest < self.sequencing.term() && !progress.iter().any(|it| it.leads)
+            if earliest < self.sequencing.term()
+                && earliest.is_some_and(|it| !self.sequencing.has_ended_by_plan(it))
+                && !progress.iter().any(|it| it.leads)
             {
                 return Err((index, Refusal::Unready(Need::Decision)));
             }

@@ -52,6 +52,8 @@ pub struct Sequencing {
     offered_at: Mutex<Option<Instant>>,
     /// The last of our terms that we have told everyone of.
     announced: Mutex<Option<Term>>,
+    /// The last that was begun because the map asked for it.
+    planned: Mutex<Option<Term>>,
 }
 
 impl Sequencing {
@@ -76,6 +78,7 @@ impl Sequencing {
             renewing: Arc::default(),
             offered_at: Mutex::default(),
             announced: Mutex::default(),
+            planned: Mutex::default(),
         })
     }
 
@@ -222,9 +225,25 @@ impl Sequencing {
         if self.term() <= Some(last)
             && let Ok(Reply::Term(term)) = self.offer_term(last.number.saturating_add(1))
         {
-            self.hear_of(term, self.host.now());
+            self.hear_of_planned(term);
             self.peers.tell_all(&Notice::Succeeded(term));
         }
+    }
+
+    pub fn hear_of_planned(&self, term: Term) {
+        *self.planned.lock() = Some(term);
+        self.hear_of(term, self.host.now());
+    }
+
+    /// Whether a term gave way to ours with nothing amiss: its sequencer is leaving, or the map has chosen another. Its last
+    /// transactions will commit, so no [firebreak](super::waves) is needed, and only the votes that follow them wait.
+    pub fn has_ended_by_plan(&self, earlier: Term) -> bool {
+        let (ours, last) = (self.term(), earlier.sequencer);
+        let is_planned = *self.planned.lock() == ours || self.members.roster().is_cordoned(last);
+        is_planned
+            && ours.is_some_and(|it| it.sequencer != last)
+            && self.is_usable(earlier)
+            && !self.is_avoided(last)
     }
 
     /// The term in use, if we are its sequencer.

@@ -70,11 +70,26 @@ pub struct Recovered {
     pub delta: Bytes,
 }
 
-/// A snapshot that was opened while its shard's owner was being judged.
+/// A snapshot that was opened while its shard was still another's.
 pub struct HeadStart<S> {
     snapshot: Option<SnapshotId>,
     epoch: Epoch,
     opened: Opened<S>,
+}
+
+impl<S> HeadStart<S> {
+    /// For what [`Snapshots::open`] has given.
+    pub fn new(record: &Record, epoch: Epoch, opened: Opened<S>) -> Self {
+        Self { snapshot: record.snapshot, epoch, opened }
+    }
+
+    pub fn is_for(&self, record: &Record, epoch: Epoch) -> bool {
+        (self.snapshot, self.epoch) == (record.snapshot, epoch)
+    }
+
+    pub fn state(&self) -> &S {
+        &self.opened.state
+    }
 }
 
 type Logs = Vec<(Epoch, Arc<SealedLog>)>;
@@ -117,7 +132,7 @@ impl<S: Snapshots, P: RecoveryPeers> Rebuild<'_, S, P> {
         let mut logs = self.logs_of(&record).await.ok()?;
         logs.push((held, log.0.clone()));
         let (opened, _) = self.read(&mut record, &logs, None).await.ok()?;
-        Some(HeadStart { snapshot: record.snapshot, epoch: self.epoch, opened })
+        Some(HeadStart::new(&record, self.epoch, opened))
     }
 
     /// For a shard that cannot be rebuilt. It begins again as a stand-in, of which the holder must publish no
@@ -189,7 +204,7 @@ impl<S: Snapshots, P: RecoveryPeers> Rebuild<'_, S, P> {
         }
         let reads = Vec::from_iter(logs.iter().map(|(epoch, log)| self.entries(log, *epoch, record.covered)));
         let open = self.snapshots.open(self.shard, record, self.epoch);
-        match head_start.filter(|it| (it.snapshot, it.epoch) == (record.snapshot, self.epoch)) {
+        match head_start.filter(|it| it.is_for(record, self.epoch)) {
             Some(HeadStart { opened, .. }) => Ok((opened, try_join_all(reads).await?)),
             None => try_join(open, try_join_all(reads)).await,
         }

@@ -192,11 +192,13 @@ fn every_steady_load_comes_to_rest_with_room_to_spare() {
 }
 
 #[test]
-fn data_that_outgrows_the_caches_gets_more_owners() {
+fn data_that_outgrows_the_caches_gets_more_owners_up_to_forty() {
     let mut fleet = Fleet::of(200);
     fleet.run(1);
-    fleet.data = 6000;
-    assert_eq!((fleet.run(3), fleet.maps[1].clone()), (100, Reason::Full(375)));
+    fleet.data = 1800;
+    assert_eq!((fleet.run(3), fleet.maps[1].clone()), (30, Reason::Full(112)));
+    fleet.data = 100_000;
+    assert_eq!((fleet.run(1300), fleet.maps.len()), (40, 3));
 }
 
 #[test]

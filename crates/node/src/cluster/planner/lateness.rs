@@ -114,11 +114,8 @@ pub fn strike_off(survey: Survey, totals: Totals, trend: &Trend) -> Option<Plan>
             && is_steady(survey, it)
     };
     let spares = Vec::from_iter(survey.nodes.iter().filter(is_fit));
-    let fewest = totals
-        .load
-        .div_ceil(if is_urgent { BUSY } else { AT_EASE })
-        .max(totals.fullness.div_ceil(FULL))
-        .max(1);
+    let fewest =
+        totals.load.div_ceil(if is_urgent { BUSY } else { AT_EASE }).max(totals.owners_for_data(FULL)).max(1);
     // A map that leaves out most nodes must list its owners, which would keep nodes that join from owning.
     let fewest =
         if survey.layout.owners.is_none() { fewest.max(survey.nodes.len().div_ceil(2)) } else { fewest };
@@ -147,7 +144,7 @@ pub fn take_back(survey: Survey, totals: Totals, trend: &Trend, rules: Rules) ->
         return Some(Plan::new(layout, Reason::Steady));
     }
     let short =
-        totals.load.div_ceil(SATURATED).max(totals.fullness.div_ceil(100)).saturating_sub(totals.owners);
+        totals.load.div_ceil(SATURATED).max(totals.owners_for_data(100)).saturating_sub(totals.owners);
     let mut late = Vec::from_iter(survey.nodes.iter().filter(|it| layout.late.contains(&it.id)));
     if short == 0 || late.is_empty() || trend.pressed_for < LASTS {
         return None;

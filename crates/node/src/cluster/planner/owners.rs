@@ -43,7 +43,7 @@ impl Need {
 pub fn pressure(totals: Totals) -> Option<Reason> {
     if totals.load > BUSY * totals.owners {
         Some(Reason::Busy(totals.mean(totals.load)))
-    } else if totals.fullness > FULL * totals.owners {
+    } else if totals.owners_for_data(FULL) > totals.owners {
         Some(Reason::Full(totals.mean(totals.fullness)))
     } else {
         None
@@ -52,7 +52,7 @@ pub fn pressure(totals: Totals) -> Option<Reason> {
 
 pub fn needed(totals: Totals) -> usize {
     let load = if totals.load > OVERRUN * totals.owners { 2 * totals.load } else { totals.load };
-    load.div_ceil(LOAD_AIM).max(totals.fullness.div_ceil(FULLNESS_AIM)).max(1)
+    load.div_ceil(LOAD_AIM).max(totals.owners_for_data(FULLNESS_AIM)).max(1)
 }
 
 pub fn is_quiet(totals: Totals) -> bool {

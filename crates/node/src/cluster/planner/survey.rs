@@ -6,6 +6,10 @@ use protocol::{Layout, NodeId};
 
 use crate::rpc::workload::{Report, Workload};
 
+/// Data alone adds no owners beyond these. Each writes a log, which costs more than the misses that its cache would save,
+/// and thin logs keep payments waiting.
+const MOST_FOR_DATA: usize = 40;
+
 /// A node that could own.
 #[derive(Clone, Debug)]
 pub struct Candidate {
@@ -93,6 +97,11 @@ impl Totals {
             fullness: sum(|it| it.fullness) + coming(|it| it.fullness),
             has_all: known == count,
         })
+    }
+
+    /// How many owners would be this `percent` full, as far as that is a reason to have more.
+    pub fn owners_for_data(self, percent: usize) -> usize {
+        self.fullness.div_ceil(percent).min(MOST_FOR_DATA)
     }
 
     pub fn mean(self, sum: usize) -> u16 {

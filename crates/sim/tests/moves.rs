@@ -1,0 +1,29 @@
+//! What the month-end mix waits while its databases change owners.
+
+use std::time::Duration;
+
+use clap::Parser;
+use sim::{Figures, Forecast};
+
+/// Each merchant has about a hundred pages, so an owner that lacks them waits for the bucket.
+const WITH_CUSTOMERS: &str = "--nodes 4 --rate 4000 --merchants 200 --customers 2000 --hop-micros 2000";
+
+fn forecast(flags: &str) -> Figures {
+    Forecast::parse_from(["forecast"].into_iter().chain(flags.split(' '))).run().unwrap()
+}
+
+/// A thousand transactions a second go to its databases.
+#[test]
+fn a_node_that_leaves_aborts_nothing_and_makes_few_transactions_late() {
+    let figures = forecast(&format!("{WITH_CUSTOMERS} --seconds 2 --fault leave"));
+    let [reads, writes, payments] = figures.late();
+    assert!(figures.moves() > 20 && figures.setbacks() == 0, "{figures}");
+    assert!(reads < 15 && reads + writes + payments < 110, "{figures}");
+}
+
+#[test]
+fn an_owner_whose_heirs_are_cold_is_replaced_within_three_seconds() {
+    let figures = forecast(&format!("{WITH_CUSTOMERS} --seconds 4 --fault kill"));
+    let [its, _] = figures.longest_waits().unwrap();
+    assert!(its < Duration::from_secs(3), "{figures}");
+}
