@@ -749,6 +749,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | speed | [Format 12's figures beside 0.1.0](the-figures-of-format-12.md) | done |
 | speed | [What the fixes at the edges cost the month-end run](what-the-edge-fixes-cost.md) | done |
 | speed | [What the fixes since a3d88760 cost](what-the-fixes-cost.md) | done |
+| speed | [Where the time goes at the full size](where-the-time-goes.md) | done |
 | testing | [One storm crosses packs, copies, cancels, closing, damage and a short retention](a-storm-of-everything-that-deletes.md) | done |
 | testing | [Bugs found by the fault tests](bugs-found.md) | done |
 | testing | [Other instances of the losses and wrong answers that were fixed](check-other-instances-of-the-losses-and-wrong-answers.md) | done |

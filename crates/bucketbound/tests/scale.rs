@@ -136,9 +136,10 @@ fn a_fleet_keeps_its_books_through_every_stage() {
         "fleet --bucket-hosts {a},{b} --node-hosts {a},{b},{c} --generator-hosts {b},{c} --seed 1 --latency 2-8ms \
          --merchants 20 --customers 100 --old-invoices 4MB --rate 100 --connections 32 --warm-up 1s --node-flags=--threads=2"
     );
-    for (results, flags) in
-        [("ahead", "--nodes 1 --head-start 3"), ("all", "--nodes 3 --stages pause:1s,loss:1s,restart:2s")]
-    {
+    for (results, flags) in [
+        ("ahead", "--nodes 1 --head-start 3"),
+        ("all", "--nodes 3 --stages pause:1s,loss:1s,restart:2s,kill:3s"),
+    ] {
         std::thread::scope(|scope| {
             for host in &hosts {
                 let command = format!(
@@ -149,11 +150,17 @@ fn a_fleet_keeps_its_books_through_every_stage() {
         });
     }
     let report = common::bucketbound(&format!("fleet --report --results {dir}/all"));
-    for expected in
-        ["3 nodes, 2 servers of the bucket and 3 machines", "Stage 2, restart", "Every answer was right"]
-    {
+    for expected in [
+        "3 nodes, 2 servers of the bucket and 3 machines",
+        "Stage 2, restart",
+        "its decision",
+        "withheld",
+        "Every answer was right",
+    ] {
         assert!(report.contains(expected), "{report}");
     }
+    let after_the_kill = report.split_once("Stage 3, kill").unwrap().1;
+    assert!(after_the_kill.contains(" 2 owners;"), "{report}");
     let log = std::fs::read_to_string(format!("{dir}/all/{a}/node-0.log")).unwrap();
     assert_eq!(log.matches("accepting clients").count(), 2, "{log}");
 }

@@ -14,6 +14,8 @@ use crate::rpc::{
 /// Upper bounds in seconds, closest around one and two bucket round trips.
 const LATENCIES: [f64; 12] = [0.025, 0.05, 0.075, 0.1, 0.125, 0.15, 0.2, 0.25, 0.5, 1.0, 2.5, 5.0];
 
+const WAITS: [f64; 10] = [0.002, 0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.15, 0.25, 1.0];
+
 /// One metric for each value of one label.
 pub type Labelled<M> = Family<[(&'static str, &'static str); 1], M>;
 
@@ -38,12 +40,25 @@ impl Kind {
     }
 }
 
+/// What a transaction waits for at an owner. The last three are a payment's steps, and include the first two.
+#[derive(Clone, Copy)]
+pub enum Awaited {
+    Page,
+    Lock,
+    AllLocks,
+    Votes,
+    Decision,
+}
+
 pub struct Metrics {
     pub outcomes: Labelled<Counter>,
     pub latencies: Labelled<Histogram>,
-    /// The members of those two families, since every transaction would otherwise lock and search them.
+    pub waits: Labelled<Histogram>,
+    /// The members of those families, since every transaction would otherwise lock and search them.
     by_outcome: [Counter; 4],
     by_kind: [Histogram; 3],
+    by_awaited: [Histogram; 5],
+    pub claimed_groups: Counter,
     pub refused_writes: Counter,
     pub merged_writes: Counter,
     pub aborts: Labelled<Counter>,
@@ -65,6 +80,9 @@ impl Default for Metrics {
             .map(|it| outcomes.get_or_create_owned(&[("outcome", it)]));
         let by_kind =
             ["read", "write", "cross_database"].map(|it| latencies.get_or_create_owned(&[("kind", it)]));
+        let waits = Labelled::<Histogram>::new_with_constructor(|| Histogram::new(WAITS));
+        let by_awaited = ["page", "lock", "all_locks", "votes", "decision"]
+            .map(|it| waits.get_or_create_owned(&[("for", it)]));
         let (fences, takeovers, forced_decisions, overdue_requests) = Default::default();
         let (refused_writes, unlogged) = Default::default();
         Self {
@@ -72,6 +90,9 @@ impl Default for Metrics {
             latencies,
             by_outcome,
             by_kind,
+            waits,
+            by_awaited,
+            claimed_groups: Counter::default(),
             refused_writes,
             merged_writes: Counter::default(),
             aborts: Labelled::default(),
@@ -96,6 +117,10 @@ impl Metrics {
         };
         outcome.inc();
         self.by_kind[kind as usize].observe(took.as_secs_f64());
+    }
+
+    pub fn waited(&self, awaited: Awaited, time: Duration) {
+        self.by_awaited[awaited as usize].observe(time.as_secs_f64());
     }
 
     pub fn took_over(&self, shard: &ShardId, cause: &'static str, from: Option<IncarnationId>) {

@@ -57,6 +57,6 @@ pub use retention::{Following, Policy, Retention};
 pub use stored::{Damage, Stored};
 pub use tuning::Tuning;
 pub use wal::{
-    Compactor, Cut, Durability, Entry, Frontier, Gate, History, Holding, Log, Rewound, Settlement, Summary,
-    Ticket, Tip, key_before_log,
+    Compactor, Cut, Durability, Entry, Frontier, Gate, History, Holding, Log, LogWaits, Rewound, Settlement,
+    Summary, Ticket, Tip, key_before_log,
 };

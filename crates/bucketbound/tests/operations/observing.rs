@@ -116,6 +116,11 @@ async fn a_node_cut_from_the_bucket_shows_in_readiness_doubts_metrics_and_logs()
     let cluster = &rig.cluster;
     let payments = "transaction_seconds_count{kind=\"cross_database\"}";
     eventually("payments are timed", async || Ok(metric(http[0], payments).await? > 20.0)).await?;
+    for name in
+        ["wait_seconds_sum{for=\"votes\"}", "wait_seconds_sum{for=\"decision\"}", "log_storing_seconds_total"]
+    {
+        assert!(metric(http[0], name).await? + metric(http[1], name).await? > 0.0, "{name}");
+    }
     assert_eq!(get(http[1], "/ready").await?.0, 200);
     assert!(metric(http[0], "transactions_total{outcome=\"success\"}").await? > 20.0);
     assert!(metric(http[0], "bucket_requests_total{kind=\"put\"}").await? > 20.0);

@@ -50,6 +50,9 @@ pub struct Args {
     /// Where objects are kept
     #[arg(long, env = "BUCKETBOUND_DIR")]
     pub dir: PathBuf,
+    /// A folder on another disk, which takes new objects while it has more room
+    #[arg(long, env = "BUCKETBOUND_SECOND_DIR", value_name = "DIR")]
+    pub second_dir: Option<PathBuf>,
     /// How long each request takes; 0 for no delay
     #[arg(long, env = "BUCKETBOUND_LATENCY", default_value = "20-80ms")]
     pub latency: Latency,
@@ -69,6 +72,7 @@ impl Args {
         Self {
             listen: "127.0.0.1:0".into(),
             dir: dir.into(),
+            second_dir: None,
             latency,
             capacity: Capacity::default(),
             prefix_depth: 1,
@@ -144,9 +148,10 @@ impl State {
 
 impl Server {
     pub async fn start(args: Args) -> anyhow::Result<Self> {
-        let Args { listen, dir, latency, capacity, prefix_depth, no_limits } = args;
+        let Args { listen, dir, second_dir, latency, capacity, prefix_depth, no_limits } = args;
         let state = Arc::new(State {
-            objects: Objects::open(&dir).with_context(|| format!("cannot open {}", dir.display()))?,
+            objects: Objects::open(&dir, second_dir.as_deref())
+                .with_context(|| format!("cannot open {}", dir.display()))?,
             latency,
             limits: (!no_limits).then(|| Limits::new(prefix_depth)),
             capacity,

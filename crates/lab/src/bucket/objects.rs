@@ -28,6 +28,7 @@ const LARGE_BYTES: u64 = 8 << 20;
 
 pub struct Objects {
     pub dir: PathBuf,
+    second_dir: Option<PathBuf>,
     index: RwLock<Index>,
     lanes: [Mutex<()>; LANES],
     shelf: Mutex<Shelf>,
@@ -50,12 +51,14 @@ struct Shelf {
 }
 
 impl Objects {
-    pub fn open(dir: &Path) -> io::Result<Self> {
-        fs::create_dir_all(dir)?;
+    pub fn open(dir: &Path, second_dir: Option<&Path>) -> io::Result<Self> {
+        let dirs = || [dir].into_iter().chain(second_dir);
+        dirs().try_for_each(fs::create_dir_all)?;
         let lock = File::create(dir.join("lock"))?;
         lock.try_lock().map_err(|_| io::Error::other("another bucket is using it"))?;
         let objects = Self {
             dir: dir.to_owned(),
+            second_dir: second_dir.map(Path::to_owned),
             index: RwLock::default(),
             lanes: [const { Mutex::new(()) }; LANES],
             shelf: Mutex::default(),
@@ -63,13 +66,17 @@ impl Objects {
         };
 
         let mut numbers = Vec::new();
-        for entry in fs::read_dir(dir)? {
-            let name = entry?.file_name();
-            numbers.extend(name.to_str().and_then(|name| name.strip_suffix(".segment")?.parse::<u64>().ok()));
+        for dir in dirs() {
+            for entry in fs::read_dir(dir)? {
+                let name = entry?.file_name();
+                let number =
+                    name.to_str().and_then(|name| name.strip_suffix(".segment")?.parse::<u64>().ok());
+                numbers.extend(number.map(|number| (number, dir)));
+            }
         }
         numbers.sort_unstable();
-        for number in numbers {
-            let segment = objects.segment(number)?;
+        for (number, dir) in numbers {
+            let segment = segment(dir, number)?;
             // A path has two records only if an overwrite was cut off before anyone saw it. Either will do.
             for (path, record) in segment.scan()? {
                 objects.publish(&path, record)?;
@@ -146,10 +153,6 @@ impl Objects {
         self.lanes[xxh3_64(path.as_bytes()) as usize % LANES].lock()
     }
 
-    fn segment(&self, number: u64) -> io::Result<Arc<Segment>> {
-        Segment::open(self.dir.join(format!("{number:08}.segment")))
-    }
-
     /// Returns whether it did, which depends on the path's object at the last moment.
     fn store(
         &self,
@@ -186,7 +189,10 @@ impl Objects {
         let number = shelf.next_number;
         shelf.next_number += 1;
         drop(shelf);
-        self.segment(number)
+        match &self.second_dir {
+            Some(second) if free_bytes(second)? > free_bytes(&self.dir)? => segment(second, number),
+            _ => segment(&self.dir, number),
+        }
     }
 
     /// Erases the path's object, and only then shows `record` in its place.
@@ -199,6 +205,15 @@ impl Objects {
         index.records.insert(path.into(), record);
         Ok(())
     }
+}
+
+fn segment(dir: &Path, number: u64) -> io::Result<Arc<Segment>> {
+    Segment::open(dir.join(format!("{number:08}.segment")))
+}
+
+fn free_bytes(dir: &Path) -> io::Result<u64> {
+    let disk = rustix::fs::statvfs(dir)?;
+    Ok(disk.f_bavail * disk.f_frsize)
 }
 
 #[cfg(test)]
@@ -218,7 +233,7 @@ mod tests {
     fn an_overwrite_cut_off_at_any_byte_leaves_the_old_object_or_the_new() {
         let dir = tempfile::tempdir().unwrap();
         let file = dir.path().join("00000000.segment");
-        let objects = Objects::open(dir.path()).unwrap();
+        let objects = Objects::open(dir.path(), None).unwrap();
         objects.put("key", &"old".into(), false).unwrap();
         let before = fs::read(&file).unwrap();
         objects.put("key", &"newer".into(), false).unwrap();
@@ -227,19 +242,29 @@ mod tests {
 
         for cut in 0..=appended.len() {
             fs::write(&file, [&before, &appended[..cut]].concat()).unwrap();
-            let objects = Objects::open(dir.path()).unwrap();
+            let objects = Objects::open(dir.path(), None).unwrap();
             let expected: &[u8] = if cut == appended.len() { b"newer" } else { b"old" };
             assert_eq!(contents(&objects), [("key".to_owned(), expected.to_vec())]);
             objects.delete("key").unwrap();
             drop(objects);
-            assert_eq!(contents(&Objects::open(dir.path()).unwrap()), [], "the older record came back");
+            assert_eq!(contents(&Objects::open(dir.path(), None).unwrap()), [], "the older record came back");
         }
+    }
+
+    #[test]
+    fn objects_are_found_on_either_disk() {
+        let [first, second] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        for (key, dir, other) in [("a", &first, &second), ("b", &second, &first)] {
+            Objects::open(dir.path(), Some(other.path())).unwrap().put(key, &key.into(), true).unwrap();
+        }
+        let objects = Objects::open(first.path(), Some(second.path())).unwrap();
+        assert_eq!(contents(&objects), [("a".to_owned(), b"a".to_vec()), ("b".to_owned(), b"b".to_vec())]);
     }
 
     #[test]
     fn a_create_that_lost_stays_lost_after_a_restart() {
         let dir = tempfile::tempdir().unwrap();
-        let objects = Objects::open(dir.path()).unwrap();
+        let objects = Objects::open(dir.path(), None).unwrap();
         let facts = objects.put("key", &"first".into(), true).unwrap().unwrap();
         let written = || fs::metadata(dir.path().join("00000000.segment")).unwrap().len();
         let before = written();
@@ -248,13 +273,16 @@ mod tests {
         // One that found the key free, and lost while its body was being written.
         assert!(!objects.store("key", facts, &"third".into(), |current| current.is_none()).unwrap());
         drop(objects);
-        assert_eq!(contents(&Objects::open(dir.path()).unwrap()), [("key".to_owned(), b"first".to_vec())]);
+        assert_eq!(
+            contents(&Objects::open(dir.path(), None).unwrap()),
+            [("key".to_owned(), b"first".to_vec())]
+        );
     }
 
     #[test]
     fn reclaiming_frees_the_disk_and_keeps_what_is_live() {
         let dir = tempfile::tempdir().unwrap();
-        let objects = Objects::open(dir.path()).unwrap();
+        let objects = Objects::open(dir.path(), None).unwrap();
         for number in 0..1000 {
             objects.put(&number.to_string(), &vec![number as u8; 1000].into(), true).unwrap();
         }
@@ -264,11 +292,11 @@ mod tests {
         let live = contents(&objects);
         drop(objects);
 
-        Objects::open(dir.path()).unwrap().reclaim().unwrap();
+        Objects::open(dir.path(), None).unwrap().reclaim().unwrap();
         let on_disk: u64 =
             fs::read_dir(&dir).unwrap().map(|file| file.unwrap().metadata().unwrap().len()).sum();
         assert!(on_disk < 110_000, "{on_disk} bytes are left");
-        let objects = Objects::open(dir.path()).unwrap();
+        let objects = Objects::open(dir.path(), None).unwrap();
         assert_eq!((contents(&objects), objects.totals()), (live, (100, 100_000)));
     }
 }

@@ -22,6 +22,8 @@ pub enum Step {
     Created,
     Loaded,
     Stage(usize),
+    /// One machine's mark names the node that this stage kills.
+    Victim(usize),
     Audited,
     /// Any one machine's mark ends the run.
     Failed,
@@ -33,6 +35,7 @@ impl Step {
             Self::Created => "created/".into(),
             Self::Loaded => "loaded/".into(),
             Self::Stage(number) => format!("stage-{number}/"),
+            Self::Victim(number) => format!("victim-{number}/"),
             Self::Audited => "audited/".into(),
             Self::Failed => "failed/".into(),
         }
@@ -70,11 +73,30 @@ impl Marks {
                 let last = marks.iter().filter_map(|key| key.rsplit('/').next()?.parse().ok()).max();
                 return Ok(UNIX_EPOCH + Duration::from_millis(last.unwrap_or(0)) + NOTICE);
             }
-            if let Some(failure) = self.list(Step::Failed).await?.first() {
-                bail!("{} has failed", failure.split('/').nth(1).unwrap_or_default());
-            }
-            sleep(LOOK_EVERY).await;
+            self.pause().await?;
         }
+    }
+
+    /// Waits for a step's only mark, and says whom it names.
+    pub async fn wait_for_name(&self, step: Step) -> Result<String> {
+        loop {
+            if let Some(name) = self.name(step).await? {
+                return Ok(name);
+            }
+            self.pause().await?;
+        }
+    }
+
+    async fn pause(&self) -> Result<()> {
+        if let Some(name) = self.name(Step::Failed).await? {
+            bail!("{name} has failed");
+        }
+        sleep(LOOK_EVERY).await;
+        Ok(())
+    }
+
+    async fn name(&self, step: Step) -> Result<Option<String>> {
+        Ok(self.list(step).await?.first().and_then(|key| key.split('/').nth(1)).map(Into::into))
     }
 
     pub async fn has(&self, step: Step) -> Result<bool> {

@@ -5,11 +5,14 @@
 //! Each records its processes' figures every second, and `--report` puts the machines' folders together.
 
 mod generator;
+mod machine;
 mod marks;
 mod nodes;
 mod record;
 mod report;
+mod results;
 mod stages;
+mod time;
 
 use std::{
     collections::BTreeMap,
@@ -50,10 +53,13 @@ pub struct Args {
     /// A generator runs on each of these, with its share of --rate and --connections
     #[arg(long, env = "BUCKETBOUND_GENERATOR_HOSTS", value_delimiter = ',', default_value = "127.0.0.1")]
     generator_hosts: Vec<String>,
+    /// A folder on another disk, which this machine's servers of the bucket use as well
+    #[arg(long, env = "BUCKETBOUND_SECOND_DIR", value_name = "DIR")]
+    second_dir: Option<PathBuf>,
     /// Ports are numbered from this: one for each server of the bucket, and then three for each node
     #[arg(long, env = "BUCKETBOUND_FIRST_PORT", default_value_t = 9000, value_name = "PORT")]
     first_port: u16,
-    /// What to measure, in order: calm, pause (one node), loss (a tenth of them) or restart (all, with empty
+    /// What to measure, in order: calm, pause (one node), kill (the busiest owner), loss (a tenth of them) or restart (all, with empty
     /// disks), each with its length, and perhaps a rate of its own, as in calm:30s@120000
     #[arg(
         long,
@@ -176,6 +182,10 @@ impl Fleet {
         [0, 1, 2].map(|port| self.bucket_port(self.args.bucket_hosts.len() + 3 * node + port))
     }
 
+    fn metrics(&self, node: usize) -> Source {
+        Source::Node(format!("http://{}:{}/metrics", self.node_host(node), self.node_ports(node)[2]))
+    }
+
     /// A rehearsal on one machine opens no port to the network.
     fn listen(&self, port: u16) -> SocketAddr {
         (loopback(&self.args.host).unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port).into()
@@ -199,6 +209,9 @@ impl Fleet {
         let (binary, dir) = (self.binary.display(), self.dir.join(&name));
         let mut argv = crate::cluster::words(&[&binary, &"bucket", &"--listen", &self.listen(port)]);
         argv.extend(crate::cluster::words(&[&"--dir", &dir.display(), &"--latency", &target.latency]));
+        if let Some(dir) = &self.args.second_dir {
+            argv.extend(crate::cluster::words(&[&"--second-dir", &dir.join(&name).display()]));
+        }
         argv.extend(target.capacity.flags());
         let process = self.spawn(&name, argv, BTreeMap::new(), port)?;
         process.ready().await?;

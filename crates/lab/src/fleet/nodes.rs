@@ -1,15 +1,18 @@
 //! This machine's nodes, and the faults that they suffer.
 
-use std::{collections::BTreeMap, path::PathBuf, time::SystemTime};
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::Result;
-use futures::future::try_join_all;
-use tokio::time::sleep;
+use futures::future::{join_all, try_join_all};
+use tokio::time::{sleep, timeout};
 
 use super::{
     Fleet,
     marks::Step,
-    record::Source,
     stages::{Fault, Stage},
 };
 use crate::{
@@ -23,13 +26,43 @@ pub async fn run(fleet: &Fleet) -> Result<()> {
     let nodes = ours.map(|index| Node::start(fleet, index)).collect::<Result<Vec<_>>>()?;
     try_join_all(nodes.iter().map(|node| node.process.ready())).await?;
     for (number, &stage) in fleet.args.stages.iter().enumerate().filter(|_| !nodes.is_empty()) {
-        let due = fleet.marks.wait(Step::Stage(number)).await? + fleet.args.bench.traffic.warm_up;
-        sleep(due.duration_since(SystemTime::now()).unwrap_or_default()).await;
+        let (begins, warm_up) =
+            (fleet.marks.wait(Step::Stage(number)).await?, fleet.args.bench.traffic.warm_up);
+        let mut victim = None;
+        if stage.fault == Fault::Kill {
+            if nodes[0].index == 0 {
+                sleep_until(begins + warm_up / 2).await;
+                fleet.marks.set(Step::Victim(number), &name(busiest_owner(fleet).await)).await?;
+            }
+            victim = Some(fleet.marks.wait_for_name(Step::Victim(number)).await?);
+        }
+        sleep_until(begins + warm_up).await;
         // Counted from the last, so that a node is seldom struck twice.
-        let rank = |node: &Node| (2 * fleet.nodes - 1 - node.index - number % fleet.nodes) % fleet.nodes;
+        let rank = |node: &Node| match &victim {
+            Some(victim) => usize::from(*victim != node.name),
+            None => (2 * fleet.nodes - 1 - node.index - number % fleet.nodes) % fleet.nodes,
+        };
         try_join_all(nodes.iter().map(|node| node.suffer(stage, rank(node)))).await?;
     }
     fleet.marks.wait(Step::Audited).await.map(drop)
+}
+
+async fn sleep_until(time: SystemTime) {
+    sleep(time.duration_since(SystemTime::now()).unwrap_or_default()).await;
+}
+
+fn name(index: usize) -> String {
+    format!("node-{index}")
+}
+
+/// Of those that answer promptly.
+async fn busiest_owner(fleet: &Fleet) -> usize {
+    let http = bucket::plain_http();
+    let rate = async |index| {
+        let figures = timeout(Duration::from_secs(1), fleet.metrics(index).read(&http)).await.ok()?.ok()?;
+        figures.into_iter().find(|(name, _)| name == "owner_rate").map(|(_, rate)| (rate as u64, index))
+    };
+    join_all((0..fleet.nodes).map(rate)).await.into_iter().flatten().max().map_or(0, |(_, index)| index)
 }
 
 struct Node {
@@ -41,8 +74,7 @@ struct Node {
 
 impl Node {
     fn start(fleet: &Fleet, index: usize) -> Result<Self> {
-        let (name, target, host) =
-            (format!("node-{index}"), &fleet.args.bench.target, fleet.node_host(index));
+        let (name, target, host) = (name(index), &fleet.args.bench.target, fleet.node_host(index));
         let (cache_dir, [sql, peer, http]) = (fleet.dir.join(&name), fleet.node_ports(index));
         let binary = target.node_binary.as_ref().unwrap_or(&fleet.binary).display();
         let mut argv = words(&[&binary, &"node", &"--bucket", &"s3://bucketbound/fleet"]);
@@ -63,7 +95,7 @@ impl Node {
         // A CRC then stands in for SHA-256, which S3 has processors of its own to check, and our servers have not.
         env.insert("AWS_UNSIGNED_PAYLOAD".into(), "true".into());
         let process = fleet.spawn(&name, argv, env, sql)?;
-        fleet.recorder.watch(&name, Source::Node(format!("http://{host}:{http}/metrics")));
+        fleet.recorder.watch(&name, fleet.metrics(index));
         Ok(Self { index, name, process, cache_dir })
     }
 
@@ -76,7 +108,7 @@ impl Node {
                 sleep(stage.length / 3).await;
                 process.resume();
             }
-            Fault::Loss if rank.is_multiple_of(10) => {
+            Fault::Kill | Fault::Loss if rank.is_multiple_of(10) => {
                 tracing::info!("killing {name}");
                 process.kill().await;
             }

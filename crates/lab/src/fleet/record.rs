@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs,
+    ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, UNIX_EPOCH},
@@ -18,7 +19,7 @@ use crate::bucket::{Control, plain_http};
 /// In seconds. A machine that is lost takes no more than this with it.
 const SAVE_EVERY: u64 = 10;
 
-type Figures = Vec<(String, f64)>;
+pub type Figures = Vec<(String, f64)>;
 
 pub enum Source {
     /// The URL of its metrics.
@@ -30,7 +31,7 @@ pub enum Source {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Record {
     /// The Unix time of each series' first value.
-    first_second: u64,
+    pub first_second: u64,
     /// A counter is recorded as its rise in each second. A second without an answer has zeros.
     series: BTreeMap<String, Vec<f32>>,
 }
@@ -38,9 +39,21 @@ pub struct Record {
 impl Record {
     /// The sum, in one second, of the series whose names begin like this.
     pub fn at(&self, name: &str, second: u64) -> f64 {
-        let Some(index) = second.checked_sub(self.first_second) else { return 0.0 };
-        let named = self.series.range(name.to_owned()..).take_while(|(found, _)| found.starts_with(name));
-        named.filter_map(|(_, values)| values.get(index as usize)).map(|&value| f64::from(value)).sum()
+        self.sum(name, &(second..second + 1))
+    }
+
+    pub fn sum(&self, name: &str, seconds: &Range<u64>) -> f64 {
+        self.sums(name, seconds).fold(0.0, |total, (_, sum)| total + sum)
+    }
+
+    /// Each of those series by itself.
+    pub fn sums(&self, name: &str, seconds: &Range<u64>) -> impl Iterator<Item = (&str, f64)> {
+        let [from, to] = [seconds.start, seconds.end].map(|it| it.saturating_sub(self.first_second) as usize);
+        let named =
+            self.series.range(name.to_owned()..).take_while(move |(found, _)| found.starts_with(name));
+        named.map(move |(found, values)| {
+            (found.as_str(), values.iter().take(to).skip(from).map(|&value| f64::from(value)).sum())
+        })
     }
 
     fn add(&mut self, second: u64, figures: Figures, counts: &mut BTreeMap<String, f64>) {
@@ -104,7 +117,7 @@ impl Recorder {
 }
 
 impl Source {
-    async fn read(&self, http: &reqwest::Client) -> Result<Figures> {
+    pub async fn read(&self, http: &reqwest::Client) -> Result<Figures> {
         Ok(match self {
             Self::Node(url) => {
                 let figure = |line: &str| {
@@ -128,19 +141,7 @@ impl Source {
                 ];
                 figures.map(|(name, value)| (name.to_owned(), value as f64)).into()
             }
-            Self::Machine => {
-                let stat = fs::read_to_string("/proc/stat")?;
-                let hundredths = stat.split_whitespace().skip(1).map_while(|field| field.parse::<f64>().ok());
-                let [user, nice, system, idle, disk, irq, soft_irq, stolen, ..] =
-                    Vec::from_iter(hundredths)[..]
-                else {
-                    anyhow::bail!("/proc has an unknown format")
-                };
-                let busy = user + nice + system + irq + soft_irq;
-                [("busy", busy), ("idle", idle), ("disk", disk), ("stolen", stolen)]
-                    .map(|(state, time)| (format!("core_seconds_total{{{state}}}"), time / 100.0))
-                    .into()
-            }
+            Self::Machine => super::machine::figures()?,
         })
     }
 }

@@ -14,6 +14,8 @@ pub enum Fault {
     None,
     /// One node stands still for a third of the stage.
     Pause,
+    /// The owner that serves the most transactions is killed, and stays dead until a restart.
+    Kill,
     /// A tenth of the nodes are killed, and stay dead until a restart.
     Loss,
     /// Every node is killed, and started again with an empty disk.
@@ -38,7 +40,7 @@ impl FromStr for Stage {
 
     fn from_str(text: &str) -> Result<Self, String> {
         let expected =
-            || "expected calm, pause, loss or restart, as in restart:2m or calm:30s@120000".to_owned();
+            || "expected calm, pause, kill, loss or restart, as in restart:2m or calm:30s@120000".to_owned();
         let (fault, rest) = text.split_once(':').ok_or_else(expected)?;
         let (length, rate) = rest.split_once('@').map_or((rest, None), |(length, rate)| (length, Some(rate)));
         let rate =

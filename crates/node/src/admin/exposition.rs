@@ -36,7 +36,7 @@ impl Incarnation {
             flow.limits.iter().map(|&(limit, _)| (limit.name(), u64::from(flow.binding == Some(limit))));
         let troubles =
             [("resent", requests.resent), ("throttled", requests.throttled), ("failed", requests.failed)];
-        let (need, role) = (self.mapper.need(), self.mapper.role());
+        let (need, role, logged) = (self.mapper.need(), self.mapper.role(), self.log.waits());
         let memory = [
             ("cache", cache.memory_bytes),
             ("changes", status.dirty_bytes as u64),
@@ -53,6 +53,13 @@ impl Incarnation {
                 => metrics.outcomes.clone();
             transaction_seconds, "From a whole transaction or a COMMIT to its answer"
                 => metrics.latencies.clone();
+            wait_seconds, "Waits for a page or a database's lock, and the steps of payments that this node coordinates"
+                => metrics.waits.clone();
+            log_entries, "Changes that this node's log has stored" => ConstCounter::new(logged.entries);
+            log_batching_seconds, "How long those waited for their batches to be sent"
+                => ConstCounter::new(logged.batching.as_secs_f64());
+            log_storing_seconds, "How long they then waited for the bucket"
+                => ConstCounter::new(logged.storing.as_secs_f64());
             aborts, "Tries of cross-database transactions that aborted. Most are tried again unnoticed"
                 => metrics.aborts.clone();
             merged_writes, "Writes that had queued for one database, and were committed together with others"
@@ -69,6 +76,10 @@ impl Incarnation {
                 => ConstGauge::new(f64::from(role.workload.lateness.mean) / 1000.0);
             nodes_needed, "How many nodes the load needs. One node says so, and the others say 0"
                 => gauges("for", [("processors", need.processors as u64), ("caches", need.caches as u64)]);
+            owner_rate, "The transactions a second that this node's databases serve"
+                => ConstGauge::new(role.workload.rate);
+            claimed_groups, "Groups of databases that this node became the owner of"
+                => metrics.claimed_groups.clone();
             databases, "Databases that this node owns and has open" => ConstGauge::new(status.shards);
             log_lag_seconds, "How long the oldest log write has been in flight" => seconds(status.log_lag_ms);
             standby_lag_seconds, "The age of the moment that a standby holds. One of its nodes says so, and the others say 0"

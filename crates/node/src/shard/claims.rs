@@ -6,6 +6,7 @@ use bucket::{Bucket, Class, envelope::Corrupt};
 use futures::{StreamExt, stream};
 use host::{Host, Instant, Map, TICK};
 use parking_lot::{Mutex, RwLock};
+use prometheus_client::metrics::counter::Counter;
 use protocol::{
     Arrival, Clock, Directory, Epoch, GroupId, IncarnationId, Lease, Log, Members, ShardId, Succession,
     keys::DirectoryKey,
@@ -75,6 +76,7 @@ pub struct Groups {
     /// Each lock is held while the bucket is asked about its group.
     attempts: Mutex<Map<GroupId, Arc<tokio::sync::Mutex<Attempts>>>>,
     new_names_wait_until: Mutex<Instant>,
+    claimed: Counter,
 }
 
 impl Groups {
@@ -97,6 +99,7 @@ impl Groups {
             entered: RwLock::default(),
             attempts: Mutex::default(),
             new_names_wait_until: Mutex::default(),
+            claimed: cx.shared.metrics.claimed_groups.clone(),
         })
     }
 
@@ -330,6 +333,7 @@ impl Groups {
         let away_from_home = self.members.roster().home_of(group.id, |_| true) != Some(self.me);
         self.router.set_holder(group.id, away_from_home.then_some(self.me));
         let _ = group.is_won.set(true);
+        self.claimed.inc();
         if !lease.store_witness(&bucket).await {
             return self.log.end("a lease of ours had been lost, and another node holds its epoch");
         }

@@ -23,12 +23,13 @@ use super::{
     uploads::Uploads,
 };
 use crate::{
+    metrics::Awaited,
     rpc::{
         place::{Rank, Wait},
         plan::{Goal, Part},
         refusal::{Cause, Need, Refusal},
     },
-    shared::Context,
+    shared::{Context, Shared},
 };
 
 /// What a brief part is said to have taken, if it has waited for a row.
@@ -141,8 +142,12 @@ impl Job {
     }
 }
 
+/// Nearly every lock is free, and counting those would cost more than taking them.
+const LEAST_COUNTED_WAIT: Duration = Duration::from_micros(100);
+
 /// Takes shards' locks, and runs parts under them.
 pub struct Locker {
+    shared: Arc<Shared>,
     host: Host,
     runner: Arc<Runner>,
     uploads: Arc<Uploads>,
@@ -150,7 +155,12 @@ pub struct Locker {
 
 impl Locker {
     pub fn new(cx: &Context, runner: &Arc<Runner>, uploads: &Arc<Uploads>) -> Arc<Self> {
-        Arc::new(Self { host: cx.host.clone(), runner: runner.clone(), uploads: uploads.clone() })
+        Arc::new(Self {
+            shared: cx.shared.clone(),
+            host: cx.host.clone(),
+            runner: runner.clone(),
+            uploads: uploads.clone(),
+        })
     }
 
     /// Goes through as many of the three steps as it takes.
@@ -288,6 +298,9 @@ impl Locker {
         };
         let (lock, now) = (shard.lock(&self.host, wait).await?, self.host.now());
         job.waited += now - began;
+        if now - began >= LEAST_COUNTED_WAIT {
+            self.shared.metrics.waited(Awaited::Lock, now - began);
+        }
         // Those who were before us in the queue may have used up the burst.
         check_write_rate()?;
         Ok((lock, shard.tip(now)?))

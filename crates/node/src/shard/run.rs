@@ -26,6 +26,7 @@ use super::{
 };
 use crate::{
     health::Health,
+    metrics::Awaited,
     proof::Prover,
     rpc::{
         peers::Peers,
@@ -453,7 +454,10 @@ impl Runner {
         }
         effort.misses += 1;
         effort.long |= effort.misses > INLINE_MISSES || effort.held.is_full();
-        match self.health.within_deadline(image.fetch(miss, &mut effort.held)).await? {
+        let began = self.host.now();
+        let fetched = self.health.within_deadline(image.fetch(miss, &mut effort.held)).await;
+        self.shared.metrics.waited(Awaited::Page, self.host.now() - began);
+        match fetched? {
             Ok(()) => Ok(()),
             Err(error) if effort.is_on_the_past => Err(effort.lose(error)),
             Err(error) => Err(self.blame(shard, error).await),

@@ -17,6 +17,7 @@ use protocol::{Ballot, Clock, Decisions, IncarnationId, Outcome, Stored, Term, T
 use super::{locking::Locked, sequencing::Sequencing, waves::Waves};
 use crate::{
     health::Health,
+    metrics::Awaited,
     proof::Proof,
     rpc::{
         call::{CallError, Callback},
@@ -45,6 +46,8 @@ struct Open {
     held: Vec<Locked>,
     stage: Stage,
     began: Instant,
+    /// When its last vote so far came.
+    voted_at: Instant,
     /// How long it waits for its votes.
     patience: Duration,
     age: Duration,
@@ -140,7 +143,18 @@ impl Ballots {
         let locks = Vec::from_iter(held.iter().map(|locked| (locked.node, locked.hold, locked.reached)));
         let (stage, on_end) = (Stage::Voting(ballot, vec![None; held.len()]), Box::new(on_end));
         let age = Duration::ZERO;
-        self.insert(Open { plan, goal, outcome: outcome.clone(), held, stage, began, patience, age, on_end });
+        self.insert(Open {
+            plan,
+            goal,
+            outcome: outcome.clone(),
+            held,
+            stage,
+            began,
+            voted_at: began,
+            patience,
+            age,
+            on_end,
+        });
 
         // The busiest shard was locked last. It prepares first, so that it is released soonest.
         for (lock, (node, hold, reached)) in locks.into_iter().enumerate().rev() {
@@ -229,6 +243,7 @@ impl Ballots {
             }
             locked.results = *results;
         }
+        open.voted_at = self.host.now();
         votes[lock] = Some((depends_on, (locked.node, stored)));
         if votes.iter().all(Option::is_some)
             && let Stage::Voting(ballot, votes) = mem::replace(&mut open.stage, Stage::Over)
@@ -325,7 +340,7 @@ impl Ballots {
     }
 
     /// For one that has its decision, or has not been proposed. If it has aborted or does so here, that is for this `cause`.
-    fn end(&self, Open { plan, outcome, mut held, stage, began, on_end, .. }: Open, cause: Cause) {
+    fn end(&self, Open { plan, outcome, mut held, stage, began, voted_at, on_end, .. }: Open, cause: Cause) {
         let (term, is_vote_missing) = (outcome.txn().term, matches!(stage, Stage::Voting(..)));
         // If a vote is missing, this drops the ballot, which aborts the transaction.
         drop(stage);
@@ -337,7 +352,10 @@ impl Ballots {
             self.release(&held);
         }
         let Some(proof) = proof else { return on_end(Err(self.count_abort(cause, term, began).into())) };
-        self.waves.lock().note_commit(self.host.now());
+        let now = self.host.now();
+        self.waves.lock().note_commit(now);
+        self.shared.metrics.waited(Awaited::Votes, voted_at - began);
+        self.shared.metrics.waited(Awaited::Decision, now - voted_at);
         held.sort_by_key(|locked| locked.part);
         let results =
             proof.covers(merge(&plan, held.iter_mut().map(|it| mem::take(&mut it.results)).collect()));

@@ -24,6 +24,7 @@ use super::{
 use crate::{
     cluster::routes::Router,
     health::Health,
+    metrics::Awaited,
     rpc::{
         call::{Caller, Returned, Waiting},
         deadline::Deadline,
@@ -34,7 +35,7 @@ use crate::{
         refusal::{Cause, Refusal},
     },
     shard::state::Shard,
-    shared::Context,
+    shared::{Context, Shared},
 };
 
 /// A gateway tries again only in a transaction's first second. One that has waited its turn or done slow work would be
@@ -64,6 +65,7 @@ impl Payment {
 
 /// Takes a transaction across shards from its first lock to its answer.
 pub struct Coordinator {
+    shared: Arc<Shared>,
     host: Host,
     decisions: Arc<Decisions>,
     health: Arc<Health>,
@@ -81,6 +83,7 @@ impl Coordinator {
         sequencing: &Arc<Sequencing>,
     ) -> Arc<Self> {
         Arc::new(Self {
+            shared: cx.shared.clone(),
             host: cx.host.clone(),
             decisions: cx.decisions.clone(),
             health: health.clone(),
@@ -140,7 +143,9 @@ impl Coordinator {
             self.health.unless_canceled(cancel, async { Ok(self.sequencing.await_term().await?) }).await?;
             self.locking.lock_all(plan, progress, *deadline, cancel, behind_rows).await
         };
-        let held = match locked.await {
+        let (began, locked) = (self.host.now(), locked.await);
+        self.shared.metrics.waited(Awaited::AllLocks, self.host.now() - began);
+        let held = match locked {
             Ok(locks) => locks.into_held(),
             Err(refusal) => return self.rerun_or_refuse(payment, refusal, false),
         };

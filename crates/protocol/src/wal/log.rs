@@ -69,6 +69,15 @@ impl Written {
     }
 }
 
+/// How long entries have taken to be stored, in sum.
+#[derive(Clone, Copy, Default)]
+pub struct LogWaits {
+    pub entries: u64,
+    /// Until their batch was sent, and from then until two objects held it.
+    pub batching: Duration,
+    pub storing: Duration,
+}
+
 /// Those who wait for one position.
 #[derive(Default)]
 struct Waiting {
@@ -103,6 +112,8 @@ struct Open {
     prepares: Vec<Outcome>,
     decisions: Vec<(TxnId, Decision)>,
     bytes: usize,
+    /// When the last entry was added.
+    grew_at: Instant,
     /// How many appends and confirmations are waiting for this batch.
     demand: usize,
     /// How many reads of the present have run since the last batch or check was sent. The last of `present_reads` is theirs.
@@ -164,10 +175,17 @@ struct State {
     has_sent_a_copy: bool,
     /// The first such position, until its mark is stored. Only its copy shows as much, so that must not be deleted.
     unmarked: Option<Position>,
+    waits: LogWaits,
     ended: bool,
 }
 
 impl State {
+    /// Counts what the open batch's entries have waited since the last was added.
+    fn count_batching(&mut self, now: Instant) {
+        let since = mem::replace(&mut self.open.grew_at, now);
+        self.waits.batching += (now - since) * self.open.entries.len() as u32;
+    }
+
     /// The durable batches that the compactor may take.
     fn takeable(&self) -> impl Iterator<Item = &Written> {
         self.durable.iter().take_while(|it| it.is_decided() && Some(it.batch.position) != self.unmarked)
@@ -353,6 +371,7 @@ impl Log {
                     self.work.notify_one();
                 }
             }
+            state.count_batching(self.host.now());
             let open = &mut state.open;
             open.bytes += entry.delta.len();
             self.pending_bytes.fetch_add(entry.delta.len(), Relaxed);
@@ -542,6 +561,10 @@ impl Log {
         }
     }
 
+    pub fn waits(&self) -> LogWaits {
+        self.state.lock().waits
+    }
+
     /// How many bytes have been appended, and are not yet durable.
     pub fn pending_bytes(&self) -> usize {
         self.pending_bytes.load(Relaxed)
@@ -649,6 +672,7 @@ impl Log {
             return;
         }
         state.open.demand += state.open.unchecked_reads;
+        state.count_batching(now);
         let Open { entries, prepares, decisions, bytes, demand, waiting, new_terms, follows_at_once, .. } =
             mem::take(&mut state.open);
         let (position, stored, terms) = (state.next, state.stored(), state.terms(&self.decisions));
@@ -761,7 +785,7 @@ impl Log {
             state.carrier.note_stored(position, now - sent_at, now);
         }
         // An entry needs no later batch than its own.
-        for Flight { written, waiting, holders, confirmers, lease_from, .. } in &mut state.flights {
+        for Flight { written, waiting, holders, confirmers, lease_from, sent_at, .. } in &mut state.flights {
             let Batch { position: its, clock, .. } = *written.batch;
             if its <= position && confirmers.add(object) {
                 lease_from.take().inspect(|&sent_at| self.read_lease.extend(sent_at));
@@ -772,6 +796,10 @@ impl Log {
             let is_held =
                 its == position || (copy_carries || object != Object::Copy) && carries.contains(its);
             if is_held && holders.add(object) {
+                if state.exposed.contains(its) {
+                    state.waits.entries += written.batch.entries.len() as u64;
+                    state.waits.storing += (now - *sent_at) * written.batch.entries.len() as u32;
+                }
                 state.exposed = state.exposed.without(its);
             }
             ready.extend(waiting.entries.extract_if(.., |fate| fate.needs().among(state.exposed).is_empty()));

@@ -44,6 +44,6 @@ pub use compactor::Compactor;
 pub use entry::Entry;
 pub use gate::{Durability, Gate};
 pub use history::{Cut, Frontier, History, Rewound, Settlement, Ticket, Tip};
-pub use log::Log;
+pub use log::{Log, LogWaits};
 pub(crate) use log::{MOST_FLIGHTS, WINDOW};
 pub use truncation::{Holding, Summary, key_before_log};
