@@ -40,6 +40,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [Fewer PUTs for thin logs, and more for the sequencer](paying-for-the-right-puts.md) | current |
 | committing | [Answers need a proof, and `pg_database` joins the order](proven-answers.md) | current |
 | committing | [A prepare leaves a thin log early, and a log spaces out behind a slow PUT](sending-prepares-early.md) | current |
+| committing | [A shared database is read where the client is, and checked where the write is](shared-databases.md) | current |
 | committing | [A joint snapshot asks the sequencer, and takes no lock](snapshots-without-locks.md) | current |
 | committing | [Splitting the node into parts](splitting-the-node.md) | current |
 | committing | [An interactive payment keeps its four waits](three-waits-for-a-payment.md) | current |

@@ -134,6 +134,17 @@ pub enum Ending {
     Rollback,
 }
 
+/// A settled version of a shared database. Nothing vouches that it is the present one, until an owner has
+/// [checked](sql::across::CopyRead) that.
+#[derive(Clone)]
+pub struct SharedCopy {
+    pub stamp: u64,
+    pub image: pages::Image,
+}
+
+/// A statement that was answered from a [`SharedCopy`], with the digest of that answer.
+pub type CopiedStep = (Routed, [u8; 16]);
+
 /// What a backend needs to answer a client itself. It then also adds the transaction to [`Front::totals`](crate::Front::totals).
 pub struct Direct<'a> {
     /// For [`fill`](crate::fill).
@@ -265,6 +276,15 @@ pub trait Backend: Clone + Send + 'static {
         async { Err(no_past()) }
     }
 
+    /// This node's copy of a shared database, for a transaction that has run nothing yet. It may wait a little for one.
+    fn copy_of(
+        &mut self,
+        _database: &Arc<str>,
+        _: &Cancel,
+    ) -> impl Future<Output = Option<SharedCopy>> + Send {
+        async { None }
+    }
+
     /// How long the past is kept.
     fn retention(&mut self, _: &Cancel) -> impl Future<Output = Result<Duration, SqlError>> + Send {
         async { Ok(Duration::ZERO) }
@@ -361,6 +381,14 @@ pub trait Transaction: Send + 'static {
 
     /// Its next statements will read these databases, which all exist. One snapshot of them all saves it a wait for each.
     fn expect_to_read(&mut self, _: &[Arc<str>]) {}
+
+    /// As [`Backend::copy_of`], if that copy is no newer than its snapshots.
+    fn copy_of(&self, _database: &Arc<str>) -> Option<SharedCopy> {
+        None
+    }
+
+    /// Its next statements have gone by these. They become its own steps if their copy is recalled, or if it writes their database.
+    fn note_copied(&mut self, _: Vec<CopiedStep>) {}
 
     /// From now on, a replay may revise the answers that are on this list.
     fn allow_revisions(&mut self, _: &crate::Unheard) {}

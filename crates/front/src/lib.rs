@@ -39,7 +39,9 @@ mod wire;
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 pub use audit::AuditKeeper;
-pub use backend::{Backend, Direct, Ending, Outcome, Reads, Routed, Terms, Transaction, may_pass};
+pub use backend::{
+    Backend, CopiedStep, Direct, Ending, Outcome, Reads, Routed, SharedCopy, Terms, Transaction, may_pass,
+};
 pub use cancel::{Cancel, Interrupt};
 pub use feed::{Commit, Feed, PATIENCE, Scope, Window, slot_is_lost};
 pub use form::fill;

@@ -4,10 +4,13 @@
 //! the same tables, so what one has shown of a template is a good guess for the next. And any name could be a fleet table's, but
 //! few databases have one. A wrong guess costs a second run.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
-use host::Map;
-use parking_lot::Mutex;
+use host::{Map, Set};
+use parking_lot::{Mutex, RwLock};
 use sql::asking::hash;
 
 /// Beyond this all are forgotten, which costs each a look-up.
@@ -22,6 +25,8 @@ pub struct Paths {
     /// A bit for the hash of each database that may have a fleet table. Most statements look at nothing else.
     suspects: [AtomicU64; 32],
     has_suspects: std::sync::atomic::AtomicBool,
+    /// The databases that were shared when they were last looked up.
+    shared: RwLock<Set<Arc<str>>>,
 }
 
 impl Paths {
@@ -41,6 +46,18 @@ impl Paths {
         let (word, bit) = self.bit(database);
         word.fetch_or(bit, Relaxed);
         self.has_suspects.store(true, Relaxed);
+    }
+
+    pub fn is_shared(&self, database: &str) -> bool {
+        self.shared.read().contains(database)
+    }
+
+    pub fn note_shared(&self, database: &Arc<str>, is_shared: bool) {
+        match (self.is_shared(database), is_shared) {
+            (false, true) => _ = self.shared.write().insert(database.clone()),
+            (true, false) => _ = self.shared.write().remove(database),
+            _ => {}
+        }
     }
 
     fn key(&self, database: &str, template: u64) -> u64 {

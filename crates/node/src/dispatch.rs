@@ -17,7 +17,7 @@ use crate::{
         call::{Caller, Handler, Origin, Recipient},
         deadline::Deadline,
         message::{Load, Notice, Reply, Request, Response, Task},
-        place::{LOCK_PATIENCE, OUTLASTS_A_HANDOVER},
+        place::{LOCK_PATIENCE, OUTLASTS_A_HANDOVER, Wait, Waiter},
         refusal::{Cause, Need, Refusal},
     },
     shard::state::{Shard, Tenure},
@@ -153,6 +153,9 @@ impl Handler for Incarnation {
                         .await,
                 )
             }),
+            Request::Recall(shard) => {
+                Box::pin(async move { plain(self.shared_copies.give_back(&shard).await) })
+            }
             Request::Changes(asked) => Box::pin(async move {
                 plain(
                     self.health
@@ -464,6 +467,13 @@ impl Incarnation {
                 .await
             }
             Task::Apply(run) => Box::pin(self.applier.apply(&shard, &run)).await,
+            Task::Share(known) => {
+                let lock = async {
+                    Ok((shard.lock(&self.host, Wait::new(Waiter::Alone)).await?, shard.tip(self.host.now())?))
+                };
+                Box::pin(self.health.unless_canceled(cancel, self.sharer.give(&shard.sharing, lock, known)))
+                    .await
+            }
             Task::Revision => Ok(Reply::Revision(shard.revision())),
             Task::Exists => Box::pin(self.local.exists(&shard)).await,
             Task::Snapshot { fresh } => Box::pin(self.snapshotter.snapshot_on_request(&shard, fresh)).await,

@@ -37,10 +37,11 @@ use crate::{
         workload::Report,
     },
     shard::{
-        backpressure::Backpressure, capture::Capture, claims::Groups, closing::Closer, expiry::Expirer,
-        filing::Filer, handover::Handovers, heir::Heir, locker::Locker, meter::Meter, notifier::Notifier,
-        open::Shards, pins::Pins, placement::Placement, purge::Purger, run::Runner, snapshots::Snapshotter,
-        standby::Standbys, unowned::UnownedGroups, uploads::Uploads, warming::Warmer, write::Writer,
+        backpressure::Backpressure, capture::Capture, claims::Groups, closing::Closer,
+        copies::Copies as SharedCopies, expiry::Expirer, filing::Filer, handover::Handovers, heir::Heir,
+        locker::Locker, meter::Meter, notifier::Notifier, open::Shards, pins::Pins, placement::Placement,
+        purge::Purger, run::Runner, sharing::Sharer, snapshots::Snapshotter, standby::Standbys,
+        unowned::UnownedGroups, uploads::Uploads, warming::Warmer, write::Writer,
     },
     shared::{Context, Shared},
     shipping::{applier::Applier, follower::Follower},
@@ -110,6 +111,8 @@ pub struct Incarnation {
     pub capture: Arc<Capture>,
     pub copies: Arc<Copies>,
     pub lending: Arc<Lending>,
+    pub shared_copies: Arc<SharedCopies>,
+    pub sharer: Arc<Sharer>,
     pub views: Arc<Views>,
     pub follower: Arc<Follower>,
     pub applier: Applier,
@@ -181,7 +184,9 @@ impl Incarnation {
         let snapshotter = Snapshotter::new(cx, &prover, &runner, &filer);
         let backpressure = Backpressure::new(cx, &health, &snapshotter);
         let uploads = Uploads::new(cx, &health);
-        let locker = Locker::new(cx, &runner, &uploads);
+        let shared_copies = SharedCopies::new(cx, &health, &router);
+        let sharer = Sharer::new(cx, &health, &prover, &peers, &recovery);
+        let locker = Locker::new(cx, &runner, &uploads, &sharer);
         let notifier = Notifier::new(cx);
         let writer = Writer::new(cx, &snapshotter, &uploads, &notifier);
         let purger = Purger::new(cx, &prover, &runner, &snapshotter, &writer);
@@ -191,8 +196,17 @@ impl Incarnation {
         let mapper = Mapper::new(cx, &peers);
         let meter = Meter::new(cx, &shards);
         let placement = Placement::new(cx, &health, &peers, &court, &meter, handovers, &shards);
-        let participant =
-            Participant::new(cx, &health, &peers, &pins, &runner, &locker, &backpressure, &writer);
+        let participant = Participant::new(
+            cx,
+            &health,
+            &peers,
+            &pins,
+            &runner,
+            &locker,
+            &backpressure,
+            &writer,
+            &shared_copies,
+        );
         let coordinator = Coordinator::new(cx, &health, &peers, &router, &sequencing);
         let joint_snapshots = JointSnapshots::new(cx, &peers, &router, &coordinator);
         let local = LocalTransactions::new(
@@ -204,9 +218,10 @@ impl Incarnation {
             &backpressure,
             &writer,
             &joint_snapshots,
+            &shared_copies,
         );
         let sequences = Sequences::new(cx, &health, &prover, &locker, &writer);
-        let overlays = Overlays::new(cx, &health, &prover, &pins, &runner, &joint_snapshots);
+        let overlays = Overlays::new(cx, &health, &prover, &pins, &runner, &joint_snapshots, &shared_copies);
         let past = Past::new(cx, &health, &prover, &timekeeper, &runner);
         let catalog = Catalog::new(cx, &health, &prover, &shards, &local, &past);
         let copies = Copies::new(cx, &health, &prover, &router, &backpressure, &writer);
@@ -261,6 +276,8 @@ impl Incarnation {
             catalog,
             copies,
             lending,
+            shared_copies,
+            sharer,
             views,
         }
     }
@@ -399,7 +416,10 @@ impl Incarnation {
             let plans = (engine.kept_bytes() + front.plan_bytes() + self.shards.memory_bytes())
                 .saturating_sub(crate::budget::RESERVED_FOR_PLANS);
             // It grows back slowly, since a cache that is emptied every few moments is no use.
-            let pooled = engine.pool().bytes_held() + front.transit.bytes_held() + self.notifier.kept_bytes();
+            let pooled = engine.pool().bytes_held()
+                + front.transit.bytes_held()
+                + self.notifier.kept_bytes()
+                + self.shared_copies.memory_bytes();
             lent = (lent - lent / 16).max(pooled + front.prepared_bytes() + plans);
             pages.lend_memory(lent).await;
             self.host.sleep(2 * TICK).await;

@@ -114,8 +114,7 @@ pub(crate) fn split(delta: &[u8]) -> (&[u8], &[u8]) {
 impl Image {
     /// Takes time in proportion to the changes since its snapshot.
     pub async fn fork(&self) -> Result<Fork, PageError> {
-        let whole =
-            async || Ok(Fork { origin: None, delta: self.in_memory().await?.delta_from(&Image::empty()) });
+        let whole = async || Ok(Fork { origin: None, delta: self.whole().await? });
         let Some(base) = self.0.base.clone() else { return whole().await };
         let root = base.root().await?;
         // Such a database is hardly larger than a pin's requests, and is better off owing nothing.
@@ -128,6 +127,11 @@ impl Image {
         let (image, bare) = (self.without_long_patches().await?, base.image());
         let delta = base.shelf.store.compute(self.dirty_bytes(), move || image.delta_from(&bare)).await;
         Ok(Fork { origin: Some((origin, Pinned::of(&base))), delta })
+    }
+
+    /// The delta that makes its content from an empty image.
+    pub async fn whole(&self) -> Result<Bytes, PageError> {
+        Ok(self.in_memory().await?.delta_from(&Image::empty()))
     }
 
     /// What a fork of this image would have to pin, if it is large enough to need that.

@@ -50,6 +50,10 @@ impl Generation {
 
 /// Where the header holds [`Image::identity`]. SQLite reserves these bytes, and neither reads nor changes them.
 pub(crate) const IDENTITY: Range<usize> = 72..80;
+/// Where it holds [`Image::is_shared`]. No others are left, and SQLite takes these for the pages that it should cache.
+pub(crate) const SHARED: Range<usize> = 48..52;
+/// About as many as it does if they are zero.
+const IS_SHARED: u32 = 500;
 
 /// One immutable version of a database file: a snapshot, and the pages changed since. Cloning is
 /// cheap, and a clone keeps its snapshot's objects from being collected.
@@ -102,6 +106,26 @@ impl Image {
         let mut version = self.0.successor();
         version.header[IDENTITY].copy_from_slice(&identity.to_be_bytes());
         version.into()
+    }
+
+    /// Whether other nodes may keep copies of it.
+    pub fn is_shared(&self) -> bool {
+        !self.is_empty() && self.0.header[SHARED] != [0; 4]
+    }
+
+    /// The descendant of this image that differs only in that, or else itself.
+    pub fn with_sharing(&self, is_shared: bool) -> Image {
+        if is_shared == self.is_shared() {
+            return self.clone();
+        }
+        let mut version = self.0.successor();
+        version.header[SHARED].copy_from_slice(&(if is_shared { IS_SHARED } else { 0 }).to_be_bytes());
+        version.into()
+    }
+
+    /// The size of the pages that a snapshot of it holds, free ones included.
+    pub fn stored_bytes(&self) -> u64 {
+        u64::from(self.0.stored_pages()) * PAGE_SIZE as u64
     }
 
     /// What a transaction has attached to its private image. It is no part of the content, so no delta or snapshot holds it.

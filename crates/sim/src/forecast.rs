@@ -31,6 +31,10 @@ use crate::{
 const KINDS: [&str; 3] = ["read", "write", "payment"];
 const ZIPF: f64 = 0.8;
 const WARM_UP: Duration = secs(3);
+const RATES: &str =
+    "CREATE DATABASE reference; CREATE TABLE reference.rates (currency int PRIMARY KEY, rate int);
+    INSERT INTO reference.rates SELECT n, 1 FROM generate_series(0, 149) n;
+    ALTER DATABASE reference SET bucketbound.shared = on";
 
 #[derive(Clone, Debug, clap::Parser)]
 pub struct Forecast {
@@ -71,6 +75,9 @@ pub struct Forecast {
     /// Restart every node as the measuring begins, and show the commits in each second
     #[arg(long)]
     restart: bool,
+    /// Have every write read a table of rates in a shared database, which changes once in so many seconds
+    #[arg(long, value_name = "SECONDS")]
+    shared_rates: Option<std::num::NonZeroU64>,
     #[command(flatten)]
     drill: Drill,
     #[command(flatten)]
@@ -205,6 +212,9 @@ impl Forecast {
         let clients = &Clients::new(cluster, self);
         let merchants = || stream::iter(0..self.merchants as usize).map(Ok);
         merchants().try_for_each_concurrent(20 * self.nodes, |merchant| clients.create(merchant)).await?;
+        if self.shared_rates.is_some() {
+            clients.send(RATES, &[]).await?;
+        }
         cluster.bucket.link.resize(self.capacity);
         *clients.toll.borrow_mut() = self.drill.prepare(cluster).await;
 
@@ -219,7 +229,7 @@ impl Forecast {
         let commits = &RefCell::new(vec![0; if self.restart { self.seconds as usize } else { 0 }]);
         let by_second = &RefCell::new(vec![Vec::new(); self.seconds as usize]);
         let load = arrivals.try_for_each_concurrent(None, async |due| {
-            let Some(kind) = clients.transact(due, self.only_payments).await? else { return Ok(()) };
+            let Some(kind) = clients.transact(due, self).await? else { return Ok(()) };
             if due >= from {
                 waits.borrow_mut()[kind].push(world.now() - due);
                 by_second.borrow_mut()[(due - from).as_secs() as usize].push(world.now() - due);
@@ -242,9 +252,19 @@ impl Forecast {
             }
             self.drill.inflict(cluster, clients.victim(), time).await;
         };
-        let (load, before, after, ()) =
-            futures::join!(load, totals_at(from), totals_at(from + time), restart);
-        load?;
+        let changes = async {
+            let Some(every) = self.shared_rates.map(|it| secs(it.get())) else { return Ok(()) };
+            for due in
+                (0..).map(|count| from + every / 2 + every * count).take_while(|&due| due < from + time)
+            {
+                world.sleep_until(due).await;
+                clients.send("UPDATE reference.rates SET rate = rate + 1", &[]).await?;
+            }
+            Ok(())
+        };
+        let (load, before, after, (), changes) =
+            futures::join!(load, totals_at(from), totals_at(from + time), restart, changes);
+        load.and(changes)?;
         merchants().try_for_each_concurrent(20 * self.nodes, |merchant| clients.audit(merchant)).await?;
 
         let (mut waits, mut requests) = (waits.take(), after.0);
@@ -387,7 +407,7 @@ impl<'a> Clients<'a> {
     }
 
     /// Returns the index of its kind, unless it was left out.
-    async fn transact(&self, due: Instant, only_payments: bool) -> Result<Option<usize>, String> {
+    async fn transact(&self, due: Instant, flags: &Forecast) -> Result<Option<usize>, String> {
         let merchant = self.merchant();
         let mut others = std::iter::repeat_with(|| self.merchant()).filter(|&other| other != merchant);
         let note = |merchants: &[usize]| {
@@ -397,7 +417,7 @@ impl<'a> Clients<'a> {
                 .for_each(|toll| toll.note(merchants, due..self.cluster.world.now()))
         };
         let legs = match self.cluster.dice.within(0..10) {
-            0..9 if only_payments => return Ok(None),
+            0..9 if flags.only_payments => return Ok(None),
             0..5 => {
                 self.processors.work_for(merchant).await;
                 self.balance(merchant, &self.customer()).await?;
@@ -413,10 +433,14 @@ impl<'a> Clients<'a> {
         // The note gives each entry about the size of an invoice's.
         let update = |(merchant, cents): &(usize, i64)| {
             let note = String::from_iter((0..12).map(|_| format!("{:016x}", self.cluster.dice.bits())));
-            format!(
-                "UPDATE m{merchant}.books SET cents = cents + {cents}, note = '{note}'{};",
-                self.customer()
-            )
+            let (change, customer) = (format!("cents = cents + {cents}, note = '{note}'"), self.customer());
+            match flags.shared_rates {
+                None => format!("UPDATE m{merchant}.books SET {change}{customer};"),
+                Some(_) => format!(
+                    "UPDATE m{merchant}.books SET {change} || (SELECT rate FROM reference.rates WHERE currency = {}){customer};",
+                    merchant % 150
+                ),
+            }
         };
         self.send(&String::from_iter(legs.iter().map(update)), &legs).await?;
         legs.iter().for_each(|&(merchant, cents)| self.cents.borrow_mut()[merchant].0 += cents);

@@ -47,7 +47,7 @@ pub async fn storm_of_past_databases(cluster: &Cluster) -> Result<(), Halt> {
     try_join!(skewed_storm(cluster), try_join_all((0..5).map(client))).map(drop)
 }
 
-async fn look_back(cluster: &Cluster, readers: usize, copiers: usize) -> Result<(), Halt> {
+pub(crate) async fn look_back(cluster: &Cluster, readers: usize, copiers: usize) -> Result<(), Halt> {
     let hindsight = Hindsight { readers, copiers, retention: Some(cluster.dice.pick(&RETENTIONS)) };
     tracing::info!(?hindsight);
     cluster.workload.look_back(hindsight).await.map_err(|error| Halt::Wrong(format!("{error:#}")))

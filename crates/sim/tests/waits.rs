@@ -38,6 +38,14 @@ fn a_quiet_cluster_pays_for_few_requests() {
     assert!(figures.dollars_an_hour() * 730.0 <= 1960.0, "{figures}");
 }
 
+/// Without copies, each would wait three times. The change falls in the middle of this minute.
+#[test]
+fn writes_that_read_a_shared_table_wait_a_tenth_longer_at_most() {
+    let flags = "--nodes 8 --rate 200 --seconds 60";
+    let [_, writes, payments] = forecast(flags, 250, 250).waits(0.99).map(|wait| wait.as_millis() * 11 / 10);
+    forecast(&format!("{flags} --shared-rates 60"), writes, payments);
+}
+
 /// The link has room for the load twice over, and not for all that could be carried.
 #[test]
 fn carrying_gives_way_on_a_narrow_link() {

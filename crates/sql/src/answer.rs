@@ -95,13 +95,22 @@ pub struct Description {
     pub loads_in_order: bool,
     /// For a [look-up](crate::Statement::look_up), what each of its names stands for.
     pub headers: Vec<Option<crate::across::Header>>,
+    /// For a look-up, whether its database is shared.
+    pub is_shared: bool,
     /// As [`Answer::may_be_outdated`].
     pub may_be_outdated: bool,
 }
 
 impl Description {
     pub fn new(parameters: Vec<u32>, columns: Option<Arc<[Column]>>) -> Self {
-        Self { parameters, columns, loads_in_order: false, headers: Vec::new(), may_be_outdated: false }
+        Self {
+            parameters,
+            columns,
+            loads_in_order: false,
+            headers: Vec::new(),
+            is_shared: false,
+            may_be_outdated: false,
+        }
     }
 }
 

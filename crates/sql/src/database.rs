@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 use values::{Result, SqlError, SqlState, fail};
 
 use crate::{
-    Answer, Command, Effect, Limits, Object, PUBLIC, Reached, Statement, Stop, advisory,
+    Answer, Command, Effect, Limits, Object, PUBLIC, Reached, Statement, Stop,
+    across::shared::SHARING,
+    advisory,
     catalog::Catalog,
     define::{self, tree::Managed},
     schema,
@@ -162,6 +164,8 @@ pub struct Management {
     may_create: bool,
     /// A probe that asks which database it is, and not only whether there is one.
     identifies: bool,
+    /// For [`Statement::share`].
+    shares: Option<bool>,
     /// For a database that it creates. It comes from the statement's seed, so a replay gives the same.
     new_id: DatabaseId,
 }
@@ -169,7 +173,7 @@ pub struct Management {
 impl Management {
     pub fn is(statement: &Statement) -> bool {
         let text = statement.template.as_bytes();
-        if [PROBE, STILL_ABSENT, IDENTIFY, COMMIT].contains(&&*statement.template) {
+        if [PROBE, STILL_ABSENT, IDENTIFY, COMMIT, SHARING[0], SHARING[1]].contains(&&*statement.template) {
             return true;
         }
         let starts = |text: &[u8], word: &[u8]| {
@@ -193,6 +197,7 @@ impl Management {
         let Managed { name, command, lenient, cascade, copies } = match &*statement.template {
             PROBE | IDENTIFY | COMMIT => probe(true),
             STILL_ABSENT => probe(false),
+            template if SHARING.contains(&template) => probe(true),
             template => syntax::read(template, define::read::database)?,
         };
         // Rights, grants and the audit log have gone by what the scanner made of it.
@@ -211,6 +216,7 @@ impl Management {
             read_only: statement.read_only,
             may_create: statement.creates_database() || statement.naming.reached == Reached::Directly,
             identifies: *statement.template == *IDENTIFY,
+            shares: SHARING.iter().position(|it| **it == *statement.template).map(|at| at == 1),
             new_id: DatabaseId(statement.seed.clamp(1, u64::MAX - 1)),
         })
     }
@@ -225,6 +231,14 @@ impl Management {
             return Err(misread());
         }
         let exists = !image.is_empty() || name == ALWAYS_THERE;
+        if let Some(is_shared) = self.shares {
+            if !exists || is_condemned(image) {
+                fail!(UNKNOWN_DATABASE, "database \"{name}\" does not exist");
+            } else if is_shared && image.is_empty() {
+                create(image);
+            }
+            *image = image.with_sharing(is_shared);
+        }
         match (self.command, exists) {
             (Command::Select, true) if self.identifies => {
                 return Ok(Answer::counted(self.command, DatabaseId::of(image).0));
@@ -287,14 +301,14 @@ impl Copying {
     }
 
     /// The new database, given the image that the [preparation](Self::preparation) left. It has an identity of its
-    /// own, so no grant follows the rows.
+    /// own, so no grant follows the rows, and it is not shared.
     pub fn finish(&self, mut image: Image, limits: &Limits) -> Result<Image> {
         if image.is_empty() {
             create(&mut image);
         }
         match limits.check_growth(&Image::empty(), &image) {
             Err(Stop::OverLimit(error)) => Err(*error),
-            _ => Ok(image.with_identity(self.creation.new_id.0)),
+            _ => Ok(image.with_sharing(false).with_identity(self.creation.new_id.0)),
         }
     }
 }

@@ -200,7 +200,10 @@ impl Engine {
         })?;
         match described.as_ref().err().and_then(crate::format13::question_that_stops) {
             Some(question) => Err(Stop::Asks(0, question)),
-            None => Ok(described.map(|(description, _)| description)),
+            None => {
+                let is_shared = statement.is_look_up() && image.is_shared();
+                Ok(described.map(|(description, _)| Description { is_shared, ..description }))
+            }
         }
     }
 

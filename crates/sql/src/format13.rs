@@ -309,7 +309,7 @@ enum Described<'a> {
     Plain,
     LoadsInOrder,
     /// From format 14.
-    Headers(Cow<'a, [Option<Header>]>),
+    Headers(Cow<'a, [Option<Header>]>, bool),
 }
 
 impl Serialize for Description {
@@ -317,7 +317,7 @@ impl Serialize for Description {
         let last = match (&self.headers[..], self.loads_in_order) {
             ([], false) => Described::Plain,
             ([], true) => Described::LoadsInOrder,
-            (headers, _) => Described::Headers(headers.into()),
+            (headers, _) => Described::Headers(headers.into(), self.is_shared),
         };
         (&self.parameters, &self.columns, last).serialize(serializer)
     }
@@ -330,7 +330,7 @@ impl<'de> Deserialize<'de> for Description {
         Ok(match last {
             Described::Plain => plain,
             Described::LoadsInOrder => Self { loads_in_order: true, ..plain },
-            Described::Headers(headers) => Self { headers: headers.into(), ..plain },
+            Described::Headers(headers, is_shared) => Self { headers: headers.into(), is_shared, ..plain },
         })
     }
 }

@@ -30,6 +30,7 @@ impl Limits {
 
     /// A database that is over its size may still change, so long as it does not grow.
     pub(crate) fn check_growth(&self, before: &Image, after: &Image) -> Result<(), Stop> {
+        crate::across::shared::check_size(after).map_err(|error| Stop::OverLimit(Box::new(error)))?;
         match self.max_size {
             Some(most) if after.bytes_in_use() > most.max(before.bytes_in_use()) => {
                 let message = format!("database size exceeds bucketbound.max_size ({}kB)", most >> 10);

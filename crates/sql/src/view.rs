@@ -22,6 +22,8 @@ crate::tagged! {
         pub heard: u32,
         /// The statement is itself the query of a cursor or of a named portal.
         pub stays_open: bool,
+        /// The copies of shared databases that its brought rows are from.
+        pub copies_read: Vec<crate::across::CopyRead>,
     }
 }
 
@@ -32,8 +34,13 @@ impl View {
     }
 
     pub(crate) fn blank() -> &'static Self {
-        static BLANK: View =
-            View { cursors: Vec::new(), tables_in_use: Vec::new(), heard: 0, stays_open: false };
+        static BLANK: View = View {
+            cursors: Vec::new(),
+            tables_in_use: Vec::new(),
+            heard: 0,
+            stays_open: false,
+            copies_read: Vec::new(),
+        };
         &BLANK
     }
 

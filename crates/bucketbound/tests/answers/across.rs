@@ -48,6 +48,9 @@ async fn only_the_rows_and_columns_that_matter_are_brought() -> Result<()> {
             "SELECT length(body) FROM mine.t, (SELECT body FROM theirs.large ORDER BY a DESC LIMIT 2) l",
             "100000",
         ),
+        ("SELECT * FROM mine.t WHERE a IN (SELECT a FROM theirs.large) ORDER BY 1", "7"),
+        ("SELECT count(*) FROM (SELECT * FROM mine.t) t JOIN theirs.large USING (a)", "2"),
+        ("SELECT count(*) FROM (SELECT *, 1 AS select FROM (mine.t CROSS JOIN theirs.large l)) x", "54000"),
         // The limit is for all parts together.
         (
             "SELECT count(x.body || y.body) FROM mine.t, theirs.large x, theirs.large y WHERE x.a < 90 AND y.a > 80",

@@ -68,6 +68,8 @@ fn spread(setup: Vec<Request>, seed: u64) -> Vec<Request> {
 enum Layout {
     OneDatabase,
     ThreeDatabases,
+    /// The same, and the last two are shared.
+    Shared,
     /// Only queries.
     Fleet,
 }
@@ -103,6 +105,13 @@ async fn round(mut pair: Pair, seed: u64, layout: Layout) -> Result<Vec<(String,
     let mut requests = generator.setup();
     if layout == Layout::ThreeDatabases {
         requests = spread(requests, seed);
+    } else if layout == Layout::Shared {
+        for request in spread(std::mem::take(&mut requests), seed) {
+            ensure!(matches!(pair.compare(&request).await?, Verdict::Same(_)), "{}", request.sql);
+        }
+        for table in ["b", "c"] {
+            pair.ours.run(&format!("ALTER DATABASE s{seed}_{table} SET bucketbound.shared = on")).await?;
+        }
     } else if layout == Layout::Fleet {
         for request in requests.drain(..) {
             ensure!(matches!(pair.compare(&request).await?, Verdict::Same(_)), "{}", request.sql);
@@ -166,6 +175,11 @@ async fn generated_statements_get_postgres_answers() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn generated_statements_over_three_databases_get_postgres_answers() -> Result<()> {
     compare(Servers::start().await?, 32, Layout::ThreeDatabases).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn generated_statements_over_shared_databases_get_postgres_answers() -> Result<()> {
+    compare(Servers::start().await?, 32, Layout::Shared).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

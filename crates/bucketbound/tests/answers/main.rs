@@ -26,6 +26,7 @@ mod savepoints;
 mod scripts;
 mod sequences;
 mod settings;
+mod shared;
 mod volatile;
 mod windows;
 mod wire;

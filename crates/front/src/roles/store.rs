@@ -8,6 +8,7 @@ use std::sync::Arc;
 use host::{Host, Map};
 use sql::{
     Answer, Arguments, Effect, Format, ListedRole, Privileges, Statement,
+    across::SHARED,
     scan::{RoleAction, RoleChange},
 };
 use values::{Result, SqlError, SqlState, Type, Value, fail};
@@ -331,6 +332,7 @@ write("UPDATE roles SET member_of = array_remove(member_of, $1) WHERE member_of 
             statements
         }
     };
+    statements.extend(sharing(action).filter(|_| role == EVERY_ROLE));
     let database = match action {
         RoleAction::Set { database, .. } | RoleAction::Reset { database, .. } if role == EVERY_ROLE => {
             database
@@ -343,6 +345,23 @@ write("UPDATE roles SET member_of = array_remove(member_of, $1) WHERE member_of 
         &[role, database.as_deref().unwrap_or(ALL)],
     ));
     Ok(statements)
+}
+
+/// A database's owner must know that it is shared, so that is stored in the database too.
+fn sharing(action: &RoleAction) -> Option<Routed> {
+    let (database, is_shared) = match action {
+        _ if sql::format13::is_active() => return None,
+        RoleAction::Set { database, name, values } if name == SHARED => (database, values[0] == "on"),
+        RoleAction::Reset { database, name } if name.as_ref().is_none_or(|it| it == SHARED) => {
+            (database, false)
+        }
+        _ => return None,
+    };
+    Some(Routed {
+        database: database.as_deref()?.into(),
+        statement: Statement::share(is_shared),
+        terms: Terms::default(),
+    })
 }
 
 /// What is stored for a name that no database has would pass to whichever merchant took it next.

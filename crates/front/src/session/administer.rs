@@ -3,6 +3,7 @@
 use futures::FutureExt;
 use sql::{
     Effect,
+    across::SHARED,
     scan::{Query, RoleAction, RoleChange},
 };
 use values::{Result, SqlError, fail};
@@ -29,6 +30,23 @@ fn may_take_away(action: &RoleAction) -> bool {
         SetLogin(has) | SetSuperuser(has) | SetMonitor(has) | SetInherit(has) | SetBypass(has) => !has,
         SetMember { is_member, .. } => !is_member,
         SetPassword(_) | Drop | Revoke { .. } | Set { .. } | Reset { .. } => true,
+    }
+}
+
+/// The value of [`SHARED`], as it is stored.
+fn sharing(values: &[String], is_for_database: bool) -> Result<&'static str> {
+    if sql::format13::is_active() {
+        return Err(SqlError::unsupported("a shared database", "Finish the upgrade first."));
+    } else if !is_for_database {
+        return Err(SqlError::unsupported(
+            format_args!("setting {SHARED} here"),
+            "Use ALTER DATABASE name SET.",
+        ));
+    }
+    match values.iter().map(|it| values::Type::Bool.parse_text(it, &Default::default())).collect::<Vec<_>>()[..]
+    {
+        [Ok(ref is_on)] => Ok(if is_on.bool() { "on" } else { "off" }),
+        _ => fail!(INVALID_PARAMETER, "parameter \"{SHARED}\" requires a Boolean value"),
     }
 }
 
@@ -104,8 +122,13 @@ impl<B: Backend> Session<'_, B> {
         if let RoleAction::Reset { name: Some(name), .. } = &change.action {
             sql::check_reserved_prefix(crate::roles::details::chosen_limit(name).unwrap_or(name))?;
         }
+        let is_for_all = change.role == RoleChange::EVERY_ROLE;
         let RoleAction::Set { database, name, values } = &mut change.action else { return Ok(change) };
         let name = crate::roles::details::chosen_limit(name).unwrap_or(name);
+        if name == SHARED {
+            *values = vec![sharing(values, is_for_all && database.is_some())?.into()];
+            return Ok(change);
+        }
         let value = if values.is_empty() { self.show(name)? } else { Settings::text_to_store(name, values)? };
         if name.len() + value.len() > MAX_STORED_BYTES {
             fail!(LIMIT_EXCEEDED, "a stored setting may hold at most {MAX_STORED_BYTES} bytes");

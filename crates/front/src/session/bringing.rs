@@ -16,7 +16,7 @@ use sql::{
 };
 use values::{Phase, Result, SqlError, fail};
 
-use super::{Session, TEXT, pending::Reply};
+use super::{Session, TEXT, copies::Copies, pending::Reply};
 use crate::{Backend, Routed, Transaction, settings::Settings};
 
 /// What the look-ups have shown.
@@ -25,6 +25,8 @@ struct Found {
     split: Option<Result<Split>>,
     /// They fail unless that is still so. Each says whether its database has any of the tables.
     checks: Vec<(Routed, bool)>,
+    /// Those that have answered look-ups.
+    copies: Copies,
 }
 
 impl<B: Backend> Session<'_, B> {
@@ -103,6 +105,7 @@ impl<B: Backend> Session<'_, B> {
         let (own, arguments, place) = (query.clone(), whole.arguments.iter().count(), self.place());
         let (mut spread, mut checks) =
             (self.work_out(move || Spread::new(&own, arguments, place.clone())).await?, Vec::new());
+        let mut copies = Copies::default();
         loop {
             let so_far = spread.clone();
             let Some(asked) = self.work_out(move || so_far.next_look_up()).await? else { break };
@@ -114,14 +117,26 @@ impl<B: Backend> Session<'_, B> {
                 return Err(SqlError::unsupported(what, "Read it in a statement of its own."));
             }
             let mut routed = self.routed(database, statement).await?;
-            let headers = self.describe_soon(routed.clone(), is_checked).await?.headers;
+            // Most statements whose path begins there are about nothing else.
+            let is_elsewhere = self.is_spread(query) || routed.database != *self.first_database(query);
+            let copied = match is_checked && is_elsewhere {
+                true => self.look_up_in_copy(&routed, &mut copies).await?,
+                false => None,
+            };
+            let Description { headers, is_shared, .. } = match copied {
+                Some(described) => described,
+                None => self.describe_soon(routed.clone(), is_checked).await?,
+            };
+            if self.as_of().is_none() {
+                self.front.paths.note_shared(&routed.database, is_shared);
+            }
             if headers.len() != asked.names.len() {
                 fail!(INTERNAL, "a database's owner left a look-up unanswered");
             }
             if headers.iter().flatten().any(|header| header.fleet.is_some()) {
                 self.front.paths.suspect(&asked.database);
             }
-            spread.hear(&asked, &headers);
+            spread.hear(&asked, &headers, is_shared);
             routed.statement.expect_headers(&headers);
             checks.push((routed, headers.iter().any(Option::is_some)));
         }
@@ -140,11 +155,11 @@ impl<B: Backend> Session<'_, B> {
                     && !spread.has_fleet_table()
                     && self.naming(query).leads != Leads::Onward
             {
-                return Ok(Found { split: None, checks: Vec::new() });
+                return Ok(Found { split: None, checks: Vec::new(), copies });
             }
         }
         let split = self.work_out(move || spread.split()).await.map_err(|it| it.in_phase(Phase::Parse));
-        Ok(Found { split: Some(split), checks })
+        Ok(Found { split: Some(split), checks, copies })
     }
 
     async fn describe_soon(&mut self, routed: Routed, early: bool) -> Result<Description> {
@@ -217,32 +232,93 @@ impl<B: Backend> Session<'_, B> {
             statement.read_only = true;
             found = self.find_tables(query, &statement, true).await?;
         }
-        let Found { split: Some(split), checks } = found else {
+        let Found { split: Some(split), mut checks, mut copies } = found else {
             return self.send_to_one(database, statement, query, reply).boxed().await;
         };
+        let prepared = self.run_on_copies(split, &mut statement, query, &mut copies).await;
+        let is_copied =
+            |check: &mut (Routed, bool)| prepared.is_ok() && copies.of(&check.0.database).is_some();
+        let copied = Vec::from_iter(checks.extract_if(.., is_copied).map(|it| it.0));
         let read = Vec::from_iter(checks.iter().filter(|it| it.1).map(|it| it.0.database.clone()));
         // They vouch for an error too. What was said of the past is true already.
         if self.as_of().is_none() {
             checks.into_iter().try_for_each(|(check, _)| self.defer(check, Reply::Silent))?;
         }
-        let (mut split, mut brought) = (split?, Vec::new());
-        self.route_rest(&split.rest)?;
-        if !split.parts.is_empty() && !query.only_explains() {
-            split = self.reduce(split, &mut statement).await?;
-            if self.as_of().is_none() {
-                self.block.interactive.get_or_insert_with(|| self.backend.begin()).expect_to_read(&read);
-            }
-            brought = self.run_parts(&split.parts, &statement).await?;
+        let (mut split, mut brought) = prepared?;
+        if query.only_explains() {
+            self.check_rights_to_explain(&split, &mut statement).await?;
         }
+        let has_steps = brought.contains(&None);
+        if has_steps && self.as_of().is_none() {
+            self.block.interactive.get_or_insert_with(|| self.backend.begin()).expect_to_read(&read);
+        }
+        let ran = self.run_parts(&split.parts, &statement, &mut brought).await;
+        if ran.is_err() {
+            copied.iter().try_for_each(|check| self.defer(check.clone(), Reply::Silent))?;
+        }
+        ran?;
+        statement.set_copies_read(self.go_by_copies(copies, &copied));
         split.rest.cursor.clone_from(&query.cursor);
+        let brought = Vec::from_iter(brought.into_iter().flatten());
         let (home, rest) = (self.route_rest(&split.rest)?, self.as_rest(&split, statement, &brought));
+        drop(brought);
         if let Reply::Copy(out) = &mut reply {
             out.note_sent(home.clone(), split.rest.clone());
         }
         // If it went with the COMMIT, the parts would run again at a later moment, and might conflict.
-        let runs_now = !(std::mem::take(&mut brought).is_empty() || rest.may_write());
+        let runs_now = has_steps && !rest.may_write();
         self.send_to_one(home, rest, &split.rest, reply).boxed().await?;
         if runs_now { self.run_pending_in_passing().await } else { Ok(()) }
+    }
+
+    /// Returns the rows of each part that is to run, where a copy has given them. It keeps only the copies that the rest can vouch for.
+    async fn run_on_copies(
+        &mut self,
+        split: Result<Split>,
+        statement: &mut Statement,
+        query: &Query,
+        copies: &mut Copies,
+    ) -> Result<(Split, Vec<Option<Bytes>>)> {
+        let split = split?;
+        match self.route_rest(&split.rest)? {
+            // A `setval` cannot be run again.
+            Some(home) if !query.only_explains() && !statement.sets_sequence() => copies.give_up(&home),
+            _ => *copies = Copies::default(),
+        }
+        if split.parts.is_empty() || query.only_explains() {
+            return Ok((split, Vec::new()));
+        }
+        let (split, mut brought) = (self.reduce(split, statement).await?, Vec::new());
+        let mut room = MAX_BROUGHT_BYTES;
+        for part in &split.parts {
+            let database = part.fleet.is_none().then(|| self.route_to_one(&part.rows.query)).transpose()?;
+            let mut rows = None;
+            if database.is_some_and(|it| copies.of(&it).is_some()) {
+                let routed = self.routed_part(&part.rows, statement, room).await?;
+                let Some(copied) = self.run_on_copy(routed, copies).await? else {
+                    (*copies, brought) = (Copies::default(), vec![None; split.parts.len()]);
+                    break;
+                };
+                (room, rows) = (room.saturating_sub(copied.len()), Some(copied));
+            }
+            brought.push(rows);
+        }
+        Ok((split, brought))
+    }
+
+    /// As in PostgreSQL, it takes the rights that running would. A fleet table's have been checked.
+    async fn check_rights_to_explain(&mut self, split: &Split, statement: &mut Statement) -> Result<()> {
+        if split.lacks_types(statement) {
+            self.try_out(split, statement).await?;
+        }
+        for part in split.parts.iter().filter(|it| it.fleet.is_none()) {
+            let mut routed = self.routed_part(&part.rows, statement, 0).await?;
+            let explained = &mut routed.statement;
+            (explained.template, explained.piece) =
+                (format!("EXPLAIN {}", explained.template).into(), Piece::Last);
+            self.defer(routed, Reply::Silent)?;
+        }
+        Ok(())
     }
 
     /// Finds the mistakes of the rest, and holds the statement to its types.
@@ -280,26 +356,36 @@ impl<B: Backend> Session<'_, B> {
         Ok(reduced)
     }
 
-    async fn run_parts(&mut self, parts: &[Part], whole: &Statement) -> Result<Vec<Bytes>> {
-        let (mut brought, mut room) = (Vec::new(), MAX_BROUGHT_BYTES);
-        for Part { rows, fleet, .. } in parts {
-            let rows = match fleet {
-                Some(fleet) => self.gather((rows, fleet), whole, room).boxed().await?,
-                None => self.run_part(rows, whole, room).await?,
+    /// Fills in the rows that are missing.
+    async fn run_parts(
+        &mut self,
+        parts: &[Part],
+        whole: &Statement,
+        brought: &mut [Option<Bytes>],
+    ) -> Result<()> {
+        let mut room = MAX_BROUGHT_BYTES;
+        for (Part { rows, fleet, .. }, brought) in parts.iter().zip(brought) {
+            let rows = match (brought.take(), fleet) {
+                (Some(rows), _) => rows,
+                (None, Some(fleet)) => self.gather((rows, fleet), whole, room).boxed().await?,
+                (None, None) => self.run_part(rows, whole, room).await?,
             };
             room = room.checked_sub(rows.len()).ok_or_else(sql::across::brings_too_much)?;
-            brought.push(rows);
+            *brought = Some(rows);
         }
-        self.make_room(MAX_BROUGHT_BYTES - room).await?;
-        Ok(brought)
+        self.make_room(MAX_BROUGHT_BYTES - room).await
     }
 
-    async fn run_part(&mut self, part: &Excerpt, whole: &Statement, room: usize) -> Result<Bytes> {
+    async fn routed_part(&mut self, part: &Excerpt, whole: &Statement, room: usize) -> Result<Routed> {
         let database = self.route_to_one(&part.query)?;
         let mut statement = self.statement(&part.query, part.arguments(whole), Formats::All(Format::Binary));
         statement.sender.may_be_asked -= Wants::LOOK_UP;
         statement.piece = Piece::Part { most_bytes: room as u32 };
-        let routed = self.routed(database, statement).await?;
+        self.routed(database, statement).await
+    }
+
+    async fn run_part(&mut self, part: &Excerpt, whole: &Statement, room: usize) -> Result<Bytes> {
+        let routed = self.routed_part(part, whole, room).await?;
         self.defer(routed, Reply::Kept)?;
         self.run_pending_in_passing().await?;
         match self.pending.kept.take() {

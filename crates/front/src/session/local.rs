@@ -1,6 +1,8 @@
 //! Statements that read no database, such as a pool's `SELECT 1`. They run right here on an empty
 //! image, and cost no bucket round trip.
 
+use std::sync::Arc;
+
 use pages::Image;
 use sql::{
     ALWAYS_THERE, Answer, Description, Engine, Piece, Run, RunOptions, Statement, Stop,
@@ -15,7 +17,7 @@ use crate::{Backend, count_answers};
 /// About a fifth of a millisecond. What takes longer starts again on a thread of its own.
 const INLINE_BUDGET: u64 = 10_000;
 
-type Act<T> = fn(&Engine, &Image, &Statement, &RunOptions) -> Result<T, Stop>;
+pub type Act<T> = fn(&Engine, &Image, &Statement, &RunOptions) -> Result<T, Stop>;
 
 pub fn stopped(stop: Stop) -> SqlError {
     match stop {
@@ -70,7 +72,7 @@ impl<B: Backend> Session<'_, B> {
             )
         };
         let Run { mut answers, result, drawn, unanswered, .. } =
-            self.locally(image.clone(), statement, act).await?;
+            self.locally(None, image.clone(), statement, act).await?;
         self.hear_unanswered(unanswered.and_then(|it| it.effects));
         // No owner will hear of this run, so it must have done nothing but answer.
         if result?.bytes_written_since(&image) > 0 || !drawn.is_empty() || answers[0].has_locks_or_searches()
@@ -86,22 +88,36 @@ impl<B: Backend> Session<'_, B> {
 
     pub(super) async fn describe_locally(&mut self, statement: Statement) -> Result<Description> {
         let act: Act<_> = |engine, image, statement, options| engine.describe(image, statement, options);
-        self.locally(Image::empty(), statement, act).await?
+        self.locally(None, Image::empty(), statement, act).await?
     }
 
-    async fn locally<T: Send + 'static>(
+    /// `copied` names the shared database, if `image` is a copy of one.
+    pub(super) async fn locally<T: Send + 'static>(
         &mut self,
+        copied: Option<Arc<str>>,
         image: Image,
         statement: Statement,
         act: Act<T>,
     ) -> Result<T> {
         self.spend(TURN / 4).await?;
-        let limits = self.terms(self.current_database()).limits;
-        let options = RunOptions { budget: Some(INLINE_BUDGET), limits, ..RunOptions::new(ALWAYS_THERE) };
+        let limits = self.terms(copied.as_ref().unwrap_or(self.current_database())).limits;
+        let name = copied.as_deref().unwrap_or(ALWAYS_THERE);
+        let options = RunOptions { budget: Some(INLINE_BUDGET), limits, ..RunOptions::new(name) };
         match act(&self.front.engine, &image, &statement, &options) {
             Err(Stop::OverBudget) => {
-                Box::pin(self.at_length(move |engine, options| act(engine, &image, &statement, options)))
-                    .await
+                Box::pin(self.at_length(move |engine, options| {
+                    let (database, limits) =
+                        copied.as_deref().map_or((ALWAYS_THERE, options.limits), |it| (it, limits));
+                    let options = RunOptions {
+                        database,
+                        limits,
+                        cancel: options.cancel.clone(),
+                        locking: Default::default(),
+                        ..*options
+                    };
+                    act(engine, &image, &statement, &options)
+                }))
+                .await
             }
             done => done.map_err(stopped),
         }

@@ -20,6 +20,7 @@ mod authority;
 mod bringing;
 mod catalog;
 mod control;
+mod copies;
 mod copying;
 mod cursor;
 mod dotted;

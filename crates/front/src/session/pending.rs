@@ -332,6 +332,7 @@ impl<B: Backend> Session<'_, B> {
             self.heed_watermark(&routed)?;
             self.portals.note_write(&routed.database);
             self.block.has_written = true;
+            self.block.copied.note_write(&routed.database);
             self.note_settings_of_write(&routed);
             self.pending.writes_elsewhere |= routed.database != self.own;
             routed.statement.lists_rows = self.portals.cursors.iter().any(|it| it.declaration.locks_rows);

@@ -151,7 +151,11 @@ impl<B: Backend> Session<'_, B> {
     }
 
     pub(super) fn is_running_again(&self) -> bool {
-        self.checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.runs.conflicts > 0)
+        self.conflicts() > 0
+    }
+
+    pub(super) fn conflicts(&self) -> u32 {
+        self.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.runs.conflicts)
     }
 
     /// For statements that are about to run a step at a time.

@@ -77,6 +77,7 @@ pub struct Block<T> {
     pub queries: usize,
     pub has_written: bool,
     pub written: Vec<Written>,
+    pub copied: super::copies::Copied,
     /// One of those has said that it has deferrable triggers.
     pub may_have_deferred: bool,
     /// See [`sql::View::heard`].
@@ -136,6 +137,7 @@ impl<T> Default for Block<T> {
             queries: 0,
             has_written: false,
             written: Vec::new(),
+            copied: Default::default(),
             may_have_deferred: false,
             cursors_heard: 0,
             has_closed_window: false,
@@ -174,6 +176,7 @@ impl<T> Block<T> {
             interactive: None,
             changes: self.changes.clone(),
             written: self.written.clone(),
+            copied: self.copied.clone(),
             fresh_starts: self.fresh_starts.clone(),
             guesses: self.guesses.clone(),
             savepoint: None,
@@ -280,7 +283,7 @@ impl<B: Backend> Session<'_, B> {
         let patience =
             |database: &&Arc<str>| self.timeout(Limit::IdleInTransaction, database).unwrap_or(Duration::MAX);
         self.block.least_patient = used.min_by_key(patience).cloned();
-        self.block.interactive.get_or_insert_with(|| self.backend.begin());
+        self.block.copied.hand_to(self.block.interactive.get_or_insert_with(|| self.backend.begin()));
         if let Err(error) = self.check_not_launched() {
             return Outcome::failed(error);
         }
@@ -339,6 +342,8 @@ impl<B: Backend> Session<'_, B> {
         let (sets_sequence, has_steps) = (self.pending.sets_sequence(), self.pending.reads_past_and_more());
         if sets_sequence && (again.is_some() || has_steps || self.has_block_of_code())
             || has_steps && self.pending.is_program()
+            || has_steps && self.block.copied.has_read()
+            || self.block.copied.writes_what_it_read()
         {
             self.block.interactive = Some(self.backend.begin());
             return Box::pin(self.end_interactive(ending, check)).await;
@@ -495,6 +500,7 @@ impl<B: Backend> Session<'_, B> {
         statements.extend(check);
         self.detach_cursors();
         let mut transaction = self.block.interactive.take().expect("something has run");
+        self.block.copied.hand_to(&mut transaction);
         let watermark =
             self.block.watermark.take().filter(|_| statements.is_empty() && !self.block.may_have_deferred);
         let outcome = match (self.check_not_launched(), watermark) {

@@ -74,6 +74,7 @@ impl<B: Backend> Session<'_, B> {
             tables_in_use: readings.flat_map(|it| it.tables.iter().copied()).collect(),
             heard: self.block.cursors_heard,
             stays_open,
+            copies_read: statement.copies_read().into(),
         };
         view.tables_in_use.sort_unstable();
         view.tables_in_use.dedup();

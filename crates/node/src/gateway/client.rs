@@ -233,6 +233,11 @@ impl Client {
             let pause = match asked {
                 Ok(reply) => return crate::rpc::format13::unless_asking(reply, shard, &task),
                 Err(Refusal::Canceled) => break,
+                // Ours may be the older of two copies with the same content, which no recall would end.
+                Err(Refusal::Retry(Cause::Recalled, Some(shared))) => {
+                    self.node.current().shared_copies.ask_for(&shared.0);
+                    return Err(Refusal::Retry(Cause::Recalled, Some(shared)));
+                }
                 Err(refusal) => {
                     tries.is_in_a_restart = self.node.current().pacing.is_restart_under_way();
                     tries.pause_after(&refusal, &task, host.now()).ok_or(refusal)?
@@ -586,6 +591,18 @@ impl Backend for Client {
         let moment = super::past::moment_of(&terms).unwrap_or_default();
         let scan = Arc::new(crate::rpc::fleet::Scan { gather, terms, moment });
         Box::pin(self.scan(scan, is_agreed, cancel)).await.map_err(as_error(cancel))
+    }
+
+    async fn copy_of(&mut self, database: &Arc<str>, cancel: &Cancel) -> Option<front::SharedCopy> {
+        let copies = self.node.current().shared_copies.clone();
+        if copies.get(database).is_none() {
+            tokio::select! {
+                biased;
+                () = Box::pin(copies.await_asking(database)) => {}
+                _ = cancel.wait() => {}
+            }
+        }
+        copies.get(database).map(|(copy, _)| copy)
     }
 
     async fn retention(&mut self, cancel: &Cancel) -> Result<Duration, SqlError> {

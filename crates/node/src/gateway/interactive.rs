@@ -10,6 +10,7 @@
 //! Even a transaction that ends in ROLLBACK must not read half a payment. Before its answers
 //! reveal a second shard, it takes a joint snapshot of all that it has seen, and compares again.
 
+mod copies;
 mod draws;
 mod floor;
 mod following;
@@ -109,6 +110,7 @@ pub struct Interactive {
     own_rights: sql::SequenceUses,
     /// By their seeds, the statements that have stopped to ask their session. They come again, and keep the values reserved for them.
     stopped: host::Map<u64, Statement>,
+    copied: copies::Copied,
 }
 
 impl Interactive {
@@ -118,6 +120,7 @@ impl Interactive {
         Self {
             token,
             claim: client.node.shared.claims.open(token),
+            copied: copies::Copied::new(client.node.shared.host.now()),
             client,
             touched: Vec::new(),
             past_queries: Vec::new(),
@@ -227,6 +230,11 @@ impl Interactive {
         // The present lacks a right that this rests on. The newest version will say whether that was revoked, or is our own grant.
         let mut denied: Option<Box<Shortage>> = None;
         let mut results = loop {
+            self.copied.update(&mut statements);
+            if self.copied.must_move {
+                let moved = Box::pin(self.pin_jointly(vec![index], Vec::new(), cancel)).await;
+                moved.map_err(|refusal| self.fail(index, refusal))?;
+            }
             let answered = match denied {
                 Some(_) => Err(Refusal::Outdated),
                 None => self.answer(index, &statements, early_counts, cancel).await,
@@ -272,6 +280,7 @@ impl Interactive {
                         _ => self.touched[index].creates = true,
                     }
                 }
+                Err(refusal) if self.copied.is_cause_of(&refusal) => self.give_up_copies(),
                 Err(asks @ Refusal::Asks(_)) => {
                     self.stopped =
                         statements.into_iter().filter(|it| it.seed != 0).map(|it| (it.seed, it)).collect();
@@ -452,6 +461,22 @@ impl Interactive {
 
     async fn pin_jointly(
         &mut self,
+        indexes: Vec<usize>,
+        mut statements: Vec<Routed>,
+        cancel: &Cancel,
+    ) -> Result<Results, Refusal> {
+        if self.copied.is_in_use() {
+            match Box::pin(self.try_pinning(indexes.clone(), statements.clone(), cancel)).await {
+                Err(refusal) if self.copied.is_cause_of(&refusal) => self.give_up_copies(),
+                results => return results,
+            }
+        }
+        self.copied.update(statements.iter_mut().map(|routed| &mut routed.statement));
+        self.try_pinning(indexes, statements, cancel).await
+    }
+
+    async fn try_pinning(
+        &mut self,
         mut indexes: Vec<usize>,
         statements: Vec<Routed>,
         cancel: &Cancel,
@@ -470,6 +495,7 @@ impl Interactive {
                     touched.anchor = Some(anchor);
                     touched.steps.note_replay();
                 }
+                self.copied.must_move = false;
                 let mut results = results.into_inner();
                 self.revise(&mut results);
                 Ok(results)
@@ -551,7 +577,7 @@ impl Interactive {
         }
     }
 
-    async fn commit_in_present(&mut self, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
+    async fn commit_in_present(&mut self, mut statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
         if let Err(refusal) = self.check_on_course().and_then(|()| Ok(self.reservations.check_all_used()?)) {
             return outcome(Err(refusal));
         }
@@ -580,11 +606,21 @@ impl Interactive {
                 }
             }
         }
-        let mut draft =
-            self.draft((0..self.touched.len()).filter(|&index| !self.touched[index].steps.all.is_empty()));
-        draft.add(statements);
-        draft.parts.iter_mut().for_each(|part| part.interactive = Some(self.token));
-        let mut results = self.client.finish(draft.plan(Goal::Commit), self.spent, cancel).await;
+        let mut results = loop {
+            self.copied.update(statements.iter_mut().map(|routed| &mut routed.statement));
+            let mut draft = self
+                .draft((0..self.touched.len()).filter(|&index| !self.touched[index].steps.all.is_empty()));
+            draft.add(if self.copied.is_in_use() {
+                statements.clone()
+            } else {
+                std::mem::take(&mut statements)
+            });
+            draft.parts.iter_mut().for_each(|part| part.interactive = Some(self.token));
+            match self.client.finish(draft.plan(Goal::Commit), self.spent, cancel).await {
+                Err(refusal) if self.copied.is_cause_of(&refusal) => self.give_up_copies(),
+                results => break results,
+            }
+        };
         if let Ok(results) = &mut results {
             self.revise(results);
         }
@@ -610,6 +646,7 @@ fn perhaps_outdated(mut results: Results) -> Results {
 
 impl Transaction for Interactive {
     async fn run(&mut self, statements: Vec<Routed>, early_counts: bool, cancel: &Cancel) -> Outcome {
+        self.give_up_copies_before(&statements);
         let (mut statements, mut all) = (statements.into_iter().peekable(), Results::default());
         while let Some(first) = statements.next().filter(|_| all.error.is_none()) {
             // Our version says nothing of who has a lock now, so it is checked with the reservation.
@@ -703,6 +740,14 @@ impl Transaction for Interactive {
         }
     }
 
+    fn copy_of(&self, database: &Arc<str>) -> Option<front::SharedCopy> {
+        self.older_copy(database)
+    }
+
+    fn note_copied(&mut self, steps: Vec<front::CopiedStep>) {
+        self.copied.note(steps);
+    }
+
     fn allow_revisions(&mut self, unheard: &Unheard) {
         self.unheard = unheard.clone();
     }
@@ -739,6 +784,7 @@ impl Transaction for Interactive {
 
     /// A read of the past cannot go with the commit, so it runs first, and so does whatever comes before it.
     async fn commit(&mut self, mut statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
+        self.give_up_copies_before(&statements);
         let Some(last) = statements.iter().rposition(|routed| routed.terms.as_of.is_some()) else {
             return self.commit_in_present(statements, cancel).await;
         };

@@ -25,7 +25,8 @@ impl Patience {
     pub async fn bear(&mut self, refusal: Refusal, cancel: &Cancel) -> Result<(), Refusal> {
         let Refusal::Retry(cause, _) = refusal else { return Err(refusal) };
         self.losses += u32::from(matches!(cause, Cause::Lost | Cause::PinLost));
-        let would_recur = matches!(cause, Cause::Conflict | Cause::Outlived) || self.losses > MOST_LOSSES;
+        let would_recur =
+            matches!(cause, Cause::Conflict | Cause::Outlived | Cause::Recalled) || self.losses > MOST_LOSSES;
         if would_recur || self.host.now() > self.ends_at {
             return Err(refusal);
         }

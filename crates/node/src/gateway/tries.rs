@@ -80,7 +80,9 @@ impl Tries {
             (Lost, _) if self.losses > 0 || !task.is_repeatable() => Duration::ZERO,
             // Long enough for every node to find that a process has died.
             (Unreachable | Lost | Fenced, _) => Duration::from_millis(20),
-            (Silent | Conflict | BucketSlow | PinLost | Overloaded | Overdue | Outlived, _) => Duration::ZERO,
+            (Silent | Conflict | BucketSlow | PinLost | Overloaded | Overdue | Outlived | Recalled, _) => {
+                Duration::ZERO
+            }
         }
     }
 }

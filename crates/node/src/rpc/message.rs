@@ -149,6 +149,8 @@ pub enum Task {
     Insist(Bid),
     /// In a standby, append those of the primary's changes that the shard lacks. From format 14.
     Apply(Arc<[Shipped]>),
+    /// Give a copy of this shared database. The caller has the pages of the version with this stamp. From format 14.
+    Share(Option<Timestamp>),
 }
 
 impl Task {
@@ -204,7 +206,7 @@ impl Task {
             // The transaction may have moved on by the time that the first arrives.
             Self::Repin { .. } => false,
             Self::Changes(_) | Self::SecureDrop | Self::Insist(_) | Self::Apply(_) => true,
-            Self::Window(..) => true,
+            Self::Window(..) | Self::Share(_) => true,
             Self::Run(part, ..) => !part.may_write(),
             Self::Coordinate(plan) => {
                 plan.goal == Goal::Pin || !plan.parts.iter().any(|part| part.may_write())
@@ -228,7 +230,7 @@ impl Task {
             Self::Coordinate(plan) => plan.may_commit(),
             Self::Copy(_) => true,
             Self::Changes(_) | Self::SecureDrop | Self::Insist(_) | Self::Apply(_) => false,
-            Self::Step { .. } | Self::Window(..) | Self::Repin { .. } => false,
+            Self::Step { .. } | Self::Window(..) | Self::Repin { .. } | Self::Share(_) => false,
             Self::Open | Self::OpenToDrop | Self::Frontier | Self::Pin { .. } | Self::Snapshot { .. } => {
                 false
             }
@@ -315,6 +317,8 @@ pub enum Request {
     Scan(Arc<Scan>, Vec<(GroupId, bool)>),
     /// Get ready for this shard, which we mean to hand to you. From format 14.
     Expect(Box<Arriving>),
+    /// Stop using your copy of this shared database, and reply once all that went by it has settled. From format 14.
+    Recall(ShardId),
 }
 
 impl Request {
@@ -523,6 +527,8 @@ pub enum Reply {
     Shipment(Box<Shipment>),
     Deltas(Proven<Box<Gathered<(ShardId, Logged)>>>),
     Scanned(Proven<Box<Scanned>>),
+    /// A version's stamp, and its pages unless the caller has them. `None` if the database is not shared.
+    Shared(Option<Proven<(Timestamp, Option<bytes::Bytes>)>>),
 }
 
 impl Reply {

@@ -151,6 +151,15 @@ impl Part {
         self.all_statements().any(Statement::may_write)
     }
 
+    pub fn copies_read(&self) -> impl Iterator<Item = &sql::across::CopyRead> {
+        self.all_statements().flat_map(Statement::copies_read)
+    }
+
+    /// Whether it has gone by a [copy](crate::shard::copies) of a shared database.
+    pub fn reads_copies(&self) -> bool {
+        self.copies_read().next().is_some()
+    }
+
     /// Whether its earlier steps have looked for free rows.
     pub fn has_searched(&self) -> bool {
         self.earlier.iter().any(|step| step.statement.has_searched())

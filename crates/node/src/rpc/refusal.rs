@@ -49,6 +49,10 @@ pub enum Need {
     Lock,
     /// Another version to run on.
     NewerTip,
+    /// That no copy of its shared database be in use. From format 14, as is the next.
+    Recall,
+    /// A copy of the shared database that it has read.
+    Copy,
 }
 
 impl From<Need> for Refusal {
@@ -93,12 +97,15 @@ pub enum Cause {
     /// It arises at the client's node, and is never sent to a peer.
     #[error("its node was replaced while the request waited")]
     Outlived,
+    /// With the shared database as its shard. From format 14.
+    #[error("the copy that it had read was recalled for a change")]
+    Recalled,
 }
 
 impl Cause {
     fn halt(self) -> Option<Halt> {
         match self {
-            Self::Conflict => Some(Halt::Conflict),
+            Self::Conflict | Self::Recalled => Some(Halt::Conflict),
             Self::Outlived => Some(Halt::Outlived),
             _ => None,
         }

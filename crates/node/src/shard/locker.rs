@@ -1,7 +1,7 @@
 //! Running a part under its shard's lock. One rule keeps the lock free: slow work happens before it is taken.
 //!
 //! 1. The usual part takes the lock and runs in place, in microseconds.
-//! 2. A part that would have to wait for a page, a thread, an upload, its write rate or a row lets go of
+//! 2. A part that would have to wait for a page, a thread, an upload, its write rate, a row or a recall lets go of
 //!    the lock, and *rehearses*: it does all of that on the tip, with no lock. It then takes the lock and adopts the result if
 //!    the tip has not moved, or else runs again in place, with its pages now at hand.
 //! 3. A slow part whose tip has moved has *lost the race*, and on a busy shard it would lose every time. Only such
@@ -19,6 +19,7 @@ use super::{
     lock::Guard,
     passing::{Passing, may_pass_a_lock},
     run::{Change, Effort, Ran, Runner},
+    sharing::{Recalled, Sharer},
     state::Shard,
     uploads::Uploads,
 };
@@ -44,6 +45,9 @@ pub struct Job {
     effort: Effort,
     /// Whether its last run left something to upload before it could be appended.
     must_upload: bool,
+    /// Whether it has found that it changes a shared database.
+    must_recall: bool,
+    recalled: Option<Recalled>,
     pub has_rehearsed: bool,
     has_asked_for_thread: bool,
     /// How long it has waited for threads and for the lock.
@@ -70,6 +74,8 @@ impl Job {
             is_prepare: false,
             effort,
             must_upload: false,
+            must_recall: false,
+            recalled: None,
             has_rehearsed: false,
             has_asked_for_thread: false,
             waited: Duration::ZERO,
@@ -122,6 +128,17 @@ impl Job {
         Executed { change: commits.then(|| ran.change(&tip.state)).flatten(), tip, ran }
     }
 
+    fn check_recalled(
+        &mut self,
+        shard: &Shard,
+        Executed { tip, ran, change }: &Executed,
+    ) -> Result<(), Need> {
+        let changes = || change.as_ref().is_some_and(|it| !it.delta.is_empty()) || !ran.drawn.is_empty();
+        let must_recall = shard.sharing.must_recall(&tip.state) && changes();
+        self.must_recall |= must_recall;
+        if must_recall { Err(Need::Recall) } else { Ok(()) }
+    }
+
     /// The result of the rehearsal, if `tip` still has the content that it ran on.
     fn adopt(&mut self, shard: &Shard, tip: &Tip<Image>) -> Option<Executed> {
         let (Executed { tip: base, mut ran, mut change }, era) = *self.rehearsal.take()?;
@@ -151,15 +168,22 @@ pub struct Locker {
     host: Host,
     runner: Arc<Runner>,
     uploads: Arc<Uploads>,
+    sharer: Arc<Sharer>,
 }
 
 impl Locker {
-    pub fn new(cx: &Context, runner: &Arc<Runner>, uploads: &Arc<Uploads>) -> Arc<Self> {
+    pub fn new(
+        cx: &Context,
+        runner: &Arc<Runner>,
+        uploads: &Arc<Uploads>,
+        sharer: &Arc<Sharer>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             shared: cx.shared.clone(),
             host: cx.host.clone(),
             runner: runner.clone(),
             uploads: uploads.clone(),
+            sharer: sharer.clone(),
         })
     }
 
@@ -198,6 +222,7 @@ impl Locker {
                 job.executed(tip, ran)
             }
         };
+        job.check_recalled(shard, &executed)?;
         job.must_upload =
             job.is_prepare && self.uploads.would_vote_late(&executed.tip, executed.change.as_ref());
         if job.must_upload { Err(Need::Upload.into()) } else { Ok((lock, executed)) }
@@ -208,7 +233,7 @@ impl Locker {
         if job.goal == Goal::Commit {
             shard.await_write_rate(&self.host, &job.part).await?;
         }
-        job.has_rehearsed = true;
+        (job.has_rehearsed, job.recalled) = (true, None);
         let waits = job.waits_for_rows();
         // A run in place that has its pages shows whether it needs a thread, for which its patience is limited.
         let (mut began, mut tip, mut era) = (self.host.now(), shard.tip(self.host.now())?, shard.era());
@@ -227,14 +252,22 @@ impl Locker {
             ran = self.runner.run_unlocked(shard, &tip.state, part, goal, &mut job.effort).await;
         }
         match ran {
-            Ok(ran) => job.rehearsal = Some(Box::new((self.upload(shard, job, tip, ran).await?, era))),
+            Ok(ran) => {
+                let executed = self.upload(shard, job, tip, ran).await?;
+                _ = job.check_recalled(shard, &executed);
+                job.rehearsal = Some(Box::new((executed, era)));
+            }
             // There was no room for the version that we ran on, so this race is lost.
             Err(Refusal::Retry(Cause::PinLost, _)) => {}
             Err(refusal) => return Err(refusal),
         }
         // One that has waited for a row must not be refused for being late, as a brief one would be.
         let least = if job.waits_for_rows() > waits { ROW_WAIT } else { Duration::ZERO };
-        Ok(if job.is_slow() { self.host.now() - began } else { least })
+        let took = if job.is_slow() { self.host.now() - began } else { least };
+        if job.must_recall {
+            job.recalled = Some(Box::pin(self.sharer.recall(&shard.id, &shard.sharing)).await?);
+        }
+        Ok(took)
     }
 
     /// Step 3. It still gives [`Refusal::Unready`] if it turns out to lack something, or loses its thread.
@@ -268,7 +301,11 @@ impl Locker {
         match ran {
             // A snapshot needed the memory. The tip now stands on that snapshot, so this does not happen twice.
             Err(Refusal::Retry(Cause::PinLost, _)) => Err(Need::NewerTip.into()),
-            ran => Ok((lock, self.upload(shard, job, tip, ran?).await?)),
+            ran => {
+                let executed = self.upload(shard, job, tip, ran?).await?;
+                job.check_recalled(shard, &executed)?;
+                Ok((lock, executed))
+            }
         }
     }
 

@@ -68,6 +68,7 @@ pub struct Shard {
     pub rebuilds: tokio::sync::Semaphore,
     /// Each pin has a clone.
     pub pins: Arc<()>,
+    pub sharing: super::sharing::Sharing,
     /// Changed only while `state` is locked.
     rewinds: AtomicU64,
 }
@@ -222,6 +223,7 @@ impl Shard {
             guests: Default::default(),
             rebuilds: tokio::sync::Semaphore::new(REBUILDS_AT_ONCE),
             pins: Arc::default(),
+            sharing: Default::default(),
             rewinds: AtomicU64::new(0),
         }
     }

@@ -66,6 +66,10 @@ impl Writer {
         if sql::is_condemned(&image) {
             return Ok(base.read(&self.log));
         }
+        // Only the [`Locker`](super::locker::Locker) can recall copies. A purge and a standby have no statements, and need not.
+        if shard.sharing.must_recall(&base.state) && !delta.is_empty() && part.may_write() {
+            return Err(Cause::Rewound.into());
+        }
         // Every part of such a commit hurries, since a database that it has only read waits for all their votes.
         if part.course.stops_writers || part.interactive.is_some() && prepare.is_some() {
             self.log.hurry();

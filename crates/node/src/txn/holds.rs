@@ -14,6 +14,7 @@ use crate::{
         plan::Token,
     },
     shard::{
+        copies::InUse,
         lock::Guard,
         locker::{Executed, Job},
         state::Shard,
@@ -26,6 +27,7 @@ pub struct Hold {
     pub shard: Arc<Shard>,
     pub bid: Bid,
     pub executed: Executed,
+    pub in_use: InUse,
 }
 
 /// Each hold and rehearsal is kept with the time at which it was last renewed.

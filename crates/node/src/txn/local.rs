@@ -11,7 +11,8 @@ use std::{pin::pin, sync::Arc};
 
 use front::{Cancel, Reads};
 use host::Host;
-use protocol::{Log, Ticket};
+use pages::Image;
+use protocol::{Log, Ticket, Tip};
 use sql::Answer;
 
 use self::building::Way;
@@ -29,6 +30,7 @@ use crate::{
     },
     shard::{
         backpressure::Backpressure,
+        copies::Copies,
         locker::{Executed, Job, Locker},
         run::{Change, Effort, Runner},
         state::Shard,
@@ -49,6 +51,7 @@ pub struct LocalTransactions {
     backpressure: Arc<Backpressure>,
     writer: Arc<Writer>,
     joint_snapshots: Arc<JointSnapshots>,
+    copies: Arc<Copies>,
 }
 
 impl LocalTransactions {
@@ -62,6 +65,7 @@ impl LocalTransactions {
         backpressure: &Arc<Backpressure>,
         writer: &Arc<Writer>,
         joint_snapshots: &Arc<JointSnapshots>,
+        copies: &Arc<Copies>,
     ) -> Arc<Self> {
         Arc::new(Self {
             shared: cx.shared.clone(),
@@ -74,6 +78,7 @@ impl LocalTransactions {
             backpressure: backpressure.clone(),
             writer: writer.clone(),
             joint_snapshots: joint_snapshots.clone(),
+            copies: copies.clone(),
         })
     }
 
@@ -86,6 +91,9 @@ impl LocalTransactions {
         deadline: Deadline,
         cancel: &Cancel,
     ) -> Result<(Results, Awaited), Refusal> {
+        if self.copies.lacks_any(&part) {
+            Box::pin(self.health.unless_canceled(cancel, self.copies.fetch_for(&part))).await?;
+        }
         let may_write = part.may_write();
         let (ticket, appended_bytes, results) = if may_write {
             // Passed by value, this future would be stored twice in ours, which is copied for every transaction.
@@ -112,6 +120,8 @@ impl LocalTransactions {
                     passing = effort.passing;
                     continue;
                 } else if is_newest || !ran.results.answers.iter().any(Answer::has_read_sequence) {
+                    self.copies
+                        .keep_until_settled(self.copies.check(&part, tip.deferred().is_some())?, &ticket);
                     break (ticket, None, ran.results);
                 }
                 // A sequence's values are given out before their reservation is durable.
@@ -144,7 +154,8 @@ impl LocalTransactions {
             } else {
                 Box::pin(self.build(shard, part, way)).await
             };
-            if let Some(next) = way.next().filter(|_| self.has_outgrown_memory(part, goal, &executed)) {
+            if let Some(next) = way.next().filter(|_| self.has_outgrown_memory(shard, part, goal, &executed))
+            {
                 way = next;
                 continue;
             } else if matches!(executed, Err(Refusal::Unready(Need::Row))) {
@@ -152,6 +163,7 @@ impl LocalTransactions {
             }
             let (_lock, Executed { tip, ran, change }) = executed?;
             let commits = goal == Goal::Commit && ran.image.is_some();
+            let in_use = self.copies.check(part, self.awaits_upload(&tip, change.as_ref()))?;
             // The next holder waits for the shard's lock before it looks at the tip.
             if commits && change.is_some() {
                 shard.release_rows(part, &ran.footprint, tip.version);
@@ -162,7 +174,11 @@ impl LocalTransactions {
             };
             match change {
                 // A transaction that changes nothing is a read.
-                None => return Ok((tip.read_present(&self.log), None, ran.results)),
+                None => {
+                    let ticket = tip.read_present(&self.log);
+                    self.copies.keep_until_settled(in_use, &ticket);
+                    return Ok((ticket, None, ran.results));
+                }
                 // One that spills has waited its turn for each spill, and must not run again.
                 Some(Change { delta, .. })
                     if way == Way::InMemory
@@ -172,14 +188,16 @@ impl LocalTransactions {
                 }
                 Some(change) => {
                     let bytes = (commits || part.sets_sequence()).then_some(change.delta.len());
-                    return Ok((
-                        self.writer.append(shard, part, &tip, change, None, None)?,
-                        bytes,
-                        ran.results,
-                    ));
+                    let ticket = self.writer.append(shard, part, &tip, change, None, None)?;
+                    self.copies.keep_until_settled(in_use, &ticket);
+                    return Ok((ticket, bytes, ran.results));
                 }
             }
         }
+    }
+
+    fn awaits_upload(&self, tip: &Tip<Image>, change: Option<&Change>) -> bool {
+        tip.deferred().is_some() || change.is_some_and(|it| self.shared.pages.should_stage(it.delta.len()))
     }
 
     pub async fn exists(&self, shard: &Shard) -> Result<Reply, Refusal> {

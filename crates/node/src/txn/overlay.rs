@@ -30,6 +30,7 @@ use crate::{
         refusal::{Cause, Refusal},
     },
     shard::{
+        copies::Copies,
         pins::{Basis, Pin, Pins},
         run::{Effort, Ran, Runner},
         state::Shard,
@@ -50,6 +51,7 @@ pub struct Overlays {
     pins: Arc<Pins>,
     runner: Arc<Runner>,
     joint_snapshots: Arc<JointSnapshots>,
+    copies: Arc<Copies>,
 }
 
 impl Overlays {
@@ -60,6 +62,7 @@ impl Overlays {
         pins: &Arc<Pins>,
         runner: &Arc<Runner>,
         joint_snapshots: &Arc<JointSnapshots>,
+        copies: &Arc<Copies>,
     ) -> Arc<Self> {
         Arc::new(Self {
             shared: cx.shared.clone(),
@@ -70,6 +73,7 @@ impl Overlays {
             pins: pins.clone(),
             runner: runner.clone(),
             joint_snapshots: joint_snapshots.clone(),
+            copies: copies.clone(),
         })
     }
 
@@ -103,6 +107,9 @@ impl Overlays {
         reveal: Reveal,
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
+        if self.copies.lacks_any(part) {
+            Box::pin(self.health.unless_canceled(cancel, self.copies.fetch_for(part))).await?;
+        }
         let waits = || shard.row_locks.get().map_or(0, |locks| locks.waits());
         let before = waits();
         let reply = self.run_step(shard, part, token, footing, reveal, cancel).await;
@@ -186,6 +193,7 @@ impl Overlays {
             }
             locks = pin.locks;
         };
+        let _in_use = self.copies.check(part, pin.base.deferred().is_some())?;
         // Any other may yet be withheld, and its joint snapshot must then be checked.
         if ran.short.is_some() || reveal.when_settled || footing == Footing::Newest {
             pin.locks.iter().for_each(|holder| holder.is_interrupted.store(ran.short.is_some(), SeqCst));

@@ -29,6 +29,7 @@ use crate::{
     },
     shard::{
         backpressure::{Admitted, Backpressure},
+        copies::Copies,
         locker::{Executed, Job, Locker},
         pins::{Basis, Pins},
         run::{Change, Effort, Runner},
@@ -60,6 +61,7 @@ pub struct Participant {
     locker: Arc<Locker>,
     backpressure: Arc<Backpressure>,
     writer: Arc<Writer>,
+    copies: Arc<Copies>,
     voter: Arc<Voter>,
     pub holds: Holds,
 }
@@ -75,6 +77,7 @@ impl Participant {
         locker: &Arc<Locker>,
         backpressure: &Arc<Backpressure>,
         writer: &Arc<Writer>,
+        copies: &Arc<Copies>,
     ) -> Arc<Self> {
         Arc::new(Self {
             host: cx.host.clone(),
@@ -87,6 +90,7 @@ impl Participant {
             locker: locker.clone(),
             backpressure: backpressure.clone(),
             writer: writer.clone(),
+            copies: copies.clone(),
             voter: Voter::new(cx, health),
             holds: Holds::default(),
         })
@@ -106,6 +110,7 @@ impl Participant {
 
     async fn rehearse_as(&self, shard: &Shard, mut job: Job, bid: Bid) -> Result<Reply, Refusal> {
         bid.term.inspect(|&term| self.log.name_ahead(term));
+        self.copies.fetch_for(&bid.part).await?;
         // Slow work under the lock is about to move the tip, and our coordinator could not wait for it later.
         let began = self.host.now();
         if shard.is_held_slowly() {
@@ -138,6 +143,10 @@ impl Participant {
         } else if self.peers.is_rejoining(bid.coordinator) {
             return Err(Cause::Unreachable.into());
         }
+        // Its writer may be waiting for a lock that our coordinator has.
+        if self.copies.lacks_any(&bid.part) {
+            return Err(Need::Copy.into());
+        }
         let asked_at = self.host.now();
         let (lock, mut executed) = match place.leads {
             false => self.locker.run_briefly(shard, &mut job, bid.wait).await?,
@@ -152,6 +161,7 @@ impl Participant {
             shard.state.lock().check_damage(&change.image, &change.delta)?;
             crate::shard::capture::leave_positions_for_rows(&self.clock, &change.image);
         }
+        let in_use = self.copies.check(&bid.part, false)?;
         lock.set_rank(place.rank);
         lock.expect_stamp_above(self.clock.latest());
         // A coordinator that has gone quiet may have left a queue of requests, and each would hold the lock until
@@ -166,7 +176,8 @@ impl Participant {
         }
         let results = mem::take(&mut executed.ran.results);
         let term = executed.tip.depends_on.as_ref().map(|nearest| nearest.txn().term);
-        self.holds.keep(Hold { lock: Some(lock), shard: shard.clone(), bid, executed }, self.host.now());
+        self.holds
+            .keep(Hold { lock: Some(lock), shard: shard.clone(), bid, executed, in_use }, self.host.now());
         Ok(Reply::Locked(results, term))
     }
 
@@ -239,7 +250,7 @@ impl Participant {
         if newest.version < held.executed.tip.version {
             rerun = Some(Box::pin(self.run_again(&mut held, newest)).await?);
         }
-        let Hold { lock, shard, bid, executed: Executed { tip, ran, change } } = held;
+        let Hold { lock, shard, bid, executed: Executed { tip, ran, change }, in_use } = held;
         let change = match goal {
             Goal::Commit => change,
             Goal::Rollback => {
@@ -265,7 +276,10 @@ impl Participant {
         }
         let unwitnessed = (!shard.witnessed.initialized()).then(|| shard.clone());
         let (this, decided) = (self.clone(), outcome.clone());
-        self.decisions.when_decided(&outcome, move |decision| this.act_on(decision, &decided, &shard, pin));
+        self.decisions.when_decided(&outcome, move |decision| {
+            this.act_on(decision, &decided, &shard, pin);
+            drop(in_use);
+        });
         Ok(Prepared { txn, ticket, grace: self.voter.grace(longer_deadline), unwitnessed, rerun })
     }
 

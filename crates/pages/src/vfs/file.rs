@@ -323,7 +323,9 @@ impl File {
                 set_number(&mut header, counter, 1);
             }
             // SQLite may still have the one from before its last commit.
-            header[DELETION_MARK].copy_from_slice(&attachment.current().header[DELETION_MARK]);
+            for ours in [DELETION_MARK, crate::image::SHARED] {
+                header[ours.clone()].copy_from_slice(&attachment.current().header[ours]);
+            }
             if header != attachment.current().header || cookie != self.cookie || attachment.draft.is_some() {
                 let draft = attachment.draft(self.cookie);
                 (draft.version.header, draft.cookie) = (header, cookie);

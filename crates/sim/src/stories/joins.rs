@@ -49,7 +49,7 @@ pub async fn a_table_appears_before_a_statement_that_passed_it_over(cluster: &Cl
 }
 
 /// Whether a fault explains it.
-fn judge(failure: &Failure) -> Step {
+pub(super) fn judge(failure: &Failure) -> Step {
     let is_too_old = || failure.to_string().contains("is too old");
     match failure.code() {
         None | Some("40001" | "57P01" | "57P03") => Ok(()),

@@ -60,6 +60,7 @@ mod row_locks;
 mod sealing;
 mod sequencers;
 mod sequences;
+mod sharing;
 mod sleepers;
 mod staging;
 mod standbys;
@@ -108,6 +109,13 @@ pub static STORIES: &[Story] = &stories![
     joins::storm_of_sums in joins::prepare_for_sums,
     joins::a_sum_opens_only_the_databases_that_have_changed_since in joins::prepare_to_close,
     joins::a_table_appears_before_a_statement_that_passed_it_over in |_| {},
+    sharing::storm_of_shared_reads in |_| {},
+    sharing::storm_of_rates in |_| {},
+    sharing::a_shared_database_changes_beside_a_slow_log in trio_of_owners,
+    sharing::a_shared_database_changes_after_its_owner_has_died in trio_of_owners,
+    sharing::a_change_to_a_shared_database_dies_with_its_owner in trio_of_owners,
+    sharing::a_zombie_keeps_its_copy_of_a_shared_database in trio_of_owners,
+    sharing::an_open_transaction_is_older_than_its_nodes_copy in watched_trio,
     past::storm_of_the_past in |_| {},
     past::storm_of_past_databases in |_| {},
     past::storm_of_copies in |_| {},

@@ -20,6 +20,7 @@
 //! | `reduce` | Moves aggregates and limits into a part |
 //! | `part` | Writes a part down |
 //! | `fleet` | Makes one table of many databases' |
+//! | `shared` | Marks a database as shared, and a rest as having gone by a copy of it |
 //! | `rows` | Packs those rows, and unpacks them at home |
 
 mod columns;
@@ -29,12 +30,14 @@ pub(crate) mod header;
 mod part;
 mod reduce;
 pub(crate) mod rows;
+pub(crate) mod shared;
 mod split;
 
 pub use fleet::Gather;
 pub use header::{Attribute, Header};
 pub use part::{Excerpt, OfFleet, Part};
 pub use rows::{MAX_BROUGHT_BYTES, brings_too_much};
+pub use shared::{CopyRead, MAX_SHARED_BYTES, SHARED};
 pub use split::{LookUp, Place, Split, Spread};
 
 /// How the schemas begin that stand for brought rows. Only the session's own text has them.

@@ -103,6 +103,8 @@ pub struct Spread {
     /// The qualified names of columns, functions and types.
     others: Arc<[Mention]>,
     tables: Vec<Arc<Table>>,
+    /// Those of its databases that are shared. Their rows cost little to bring, so another is the home if it can be.
+    shared: Vec<Arc<str>>,
     /// It may call a function that only the search path could find.
     follows_path: bool,
     /// It [must run](crate::scan::Names::acts_where_it_runs) in the database that the path leads to.
@@ -206,6 +208,7 @@ impl Spread {
                 .into_iter()
                 .map(|mention| Table { mention, misses: 0, found: None }.into())
                 .collect(),
+            shared: Vec::new(),
             follows_path: query.names.may_call_stored_code || query.names.acts_where_it_runs,
             needs_current: query.names.acts_where_it_runs,
         })
@@ -233,7 +236,8 @@ impl Spread {
         self.place.qualifier(database, name.schema.as_deref()) + &quote(&name.name)
     }
 
-    pub fn hear(&mut self, asked: &LookUp, headers: &[Option<Header>]) {
+    pub fn hear(&mut self, asked: &LookUp, headers: &[Option<Header>], is_shared: bool) {
+        self.shared.extend(is_shared.then(|| asked.database.clone()));
         for at in 0..self.tables.len() {
             let Some((database, name)) = self.wanted(&self.tables[at]).filter(|it| it.0 == asked.database)
             else {
@@ -277,7 +281,8 @@ impl Spread {
         let tables = || found.iter().filter(|it| it.3.fleet.is_none()).map(|it| it.1.clone());
         let on_path =
             found.iter().find(|it| self.follows_path && *it.1 == self.place.current).map(|it| it.1.clone());
-        match bound.into_iter().chain(on_path).chain(tables()).next() {
+        let ordinary = tables().filter(|it| !self.shared.contains(it));
+        match bound.into_iter().chain(on_path).chain(ordinary).chain(tables()).next() {
             None if found.is_empty() => Err(SqlError::unsupported(
                 "a statement over the sequences of two databases",
                 "Use one statement for each.",
@@ -293,6 +298,14 @@ impl Spread {
     }
 
     pub fn split(&self) -> Result<Split> {
+        match self.split_at_home() {
+            // What cannot be brought from a shared database may still be read there.
+            Err(_) if !self.shared.is_empty() => Self { shared: Vec::new(), ..self.clone() }.split_at_home(),
+            split => split,
+        }
+    }
+
+    fn split_at_home(&self) -> Result<Split> {
         let mut found = Vec::new();
         for Table { mention, found: own, .. } in self.tables.iter().map(|it| &**it) {
             let written =
@@ -348,7 +361,7 @@ impl Spread {
             let Some(Reading { alias, is_only, conditions }) = &readings[at] else {
                 return syntax::refuse("another database's table in this place");
             };
-            let columns = words.columns(header, alias.as_deref())?;
+            let columns = words.columns(header, mention.tokens.start, alias.as_deref())?;
             changes.push((mention.span.clone(), format!("{BROUGHT}{}.", self.arguments + 2 * drafts.len())));
             drafts.push(Draft {
                 database: database.clone(),

@@ -132,6 +132,13 @@ impl Steps {
         }
     }
 
+    /// Keeps a read that was answered elsewhere.
+    pub fn adopt(&mut self, mut statement: Statement, digest: [u8; 16], savepoint: u32) {
+        statement.savepoint = savepoint;
+        self.all.push(Step { statement, digest, outline: None, is_undone: false });
+        self.from = self.all.len();
+    }
+
     /// Those made after `outer` have been released.
     pub fn mark(&mut self, savepoint: u32, outer: u32) {
         if self.forget_marks_after(outer).first_step != self.all.len() {

@@ -76,6 +76,7 @@ impl LocalTransactions {
     /// Whether a lone COPY has failed for a reason that the next [`Way`] may cure.
     pub(super) fn has_outgrown_memory(
         &self,
+        shard: &Shard,
         part: &Part,
         goal: Goal,
         executed: &Result<(Guard, Executed), Refusal>,
@@ -90,6 +91,7 @@ impl LocalTransactions {
                 || error.halt == Some(values::Halt::WritesTooMuch)
                 || sql::is_from_sorting(error)
         }) && is_lone_copy(part)
+            && !shard.state.lock().history.tip_state().is_shared()
             && goal == Goal::Commit
             && self.shared.config.tuning.threads_may_block
     }

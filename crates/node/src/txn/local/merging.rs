@@ -33,7 +33,12 @@ impl LocalTransactions {
     }
 
     fn run_and_append(&self, shard: &Arc<Shard>, parts: &[&Arc<Part>]) -> Option<Vec<(Results, Awaited)>> {
-        let tip = shard.tip(self.host.now()).ok()?;
+        let tip = shard.tip(self.host.now()).ok().filter(|tip| !shard.sharing.must_recall(&tip.state))?;
+        let in_use = parts
+            .iter()
+            .filter(|it| it.reads_copies())
+            .map(|it| self.copies.check(it, tip.deferred().is_some()));
+        let in_use = in_use.collect::<Result<Vec<_>, _>>().ok()?;
         let Merged { transactions, change } = self.runner.run_merged(shard, &tip.state, parts)?;
         let (ticket, appended_bytes) = match change {
             None => (tip.read_present(&self.log), None),
@@ -47,6 +52,7 @@ impl LocalTransactions {
                 (self.writer.append(shard, parts[0], &tip, change, None, None).ok()?, Some(bytes_each))
             }
         };
+        in_use.into_iter().for_each(|it| self.copies.keep_until_settled(it, &ticket));
         shard.count_merged(transactions.len() as u32);
         let awaited = || Awaited { ticket: ticket.clone(), may_write: true, appended_bytes };
         Some(
