@@ -191,6 +191,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | speed | [An interactive payment waits four times for the bucket](the-waits-of-an-interactive-payment.md) | current |
 | speed | [200 nodes on one machine](two-hundred-nodes-on-one-machine.md) | current |
 | speed | [What the safeguards cost](what-the-safeguards-cost.md) | current |
+| speed | [A changed page is read once, merges survive a duplicate, and flat programs are not built](where-the-microseconds-go.md) | current |
 | speed | [Sending less for each statement, and writing replies at the owner, gained nothing](forwarding-a-whole-transaction.md) | replaced |
 | speed | [Pacing cannot buy 200 nodes a margin](pacing-thin-logs.md) | replaced |
 | speed | [Spare workers stand by, and what else was tried to make a transaction cheaper](workers-on-standby.md) | replaced |

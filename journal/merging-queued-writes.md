@@ -2,6 +2,8 @@
 
 Kind: decision. Area: speed. Status: current.
 
+Merges have since come to [survive a duplicate key, and to take writes with a write rate](where-the-microseconds-go.md).
+
 ## The problem
 
 A database's writes run one after another in its lane, so one thread bounds it. The goal was 40,000 tx/s, and the plan was to compile statements to flat programs.

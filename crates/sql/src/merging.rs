@@ -4,7 +4,8 @@
 //! that come together share many of those pages, so they run one after another in one transaction of SQLite's.
 //!
 //! Each runs the ordinary code, and ends as any transaction does. One that fails cannot be undone alone, and one that
-//! has more to commit than its pages needs an image of its own. Either ends the merge, and those before it run again.
+//! has more to commit than its pages needs an image of its own. Either ends the merge, and those before it run again,
+//! unless it has failed before it changed anything.
 
 use pages::Image;
 
@@ -19,6 +20,8 @@ use crate::{
 pub struct Merged {
     pub image: Image,
     pub transactions: Vec<(Vec<Answer>, Footprint)>,
+    /// The next has spoilt their first run.
+    pub have_run_twice: bool,
 }
 
 impl Engine {
@@ -39,7 +42,7 @@ impl Engine {
         };
         let mut count =
             transactions.iter().take_while(|it| !image.is_empty() && it.iter().all(is_plain)).count();
-        for _ in 0..2 {
+        for have_run_twice in [false, true] {
             let (tried, mut ended) = (transactions.get(..count).filter(|it| it.len() > 1)?, Vec::new());
             let ran = self.with_worker(options, |worker| {
                 let ran = worker.transact(image, options, |open| {
@@ -48,10 +51,12 @@ impl Engine {
                 self.planted_bug.inspect(|bug| tried.iter().copied().flatten().for_each(bug));
                 ran
             });
-            if let Ok(Ok(((), after))) = ran {
+            if let Ok(Ok(((), after))) = ran
+                && ended.len() > 1
+            {
                 options.limits.check_growth(image, &after).ok()?;
                 let transactions = ended.into_iter().map(|it: Output| (it.answers, it.footprint)).collect();
-                return Some(Merged { image: after, transactions });
+                return Some(Merged { image: after, transactions, have_run_twice });
             }
             count = ended.len().min(count - 1);
         }

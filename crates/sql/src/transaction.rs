@@ -288,7 +288,7 @@ impl<'a> Transaction<'a> {
     }
 
     /// Runs whole transactions in one of SQLite's, and commits that. It fails at the first that does more than change rows
-    /// and answer, and `ended` then has those before it.
+    /// and answer, and `ended` then has those before it. If that one has left no trace, they are committed all the same.
     pub fn run_merged(
         &mut self,
         transactions: &[&[Statement]],
@@ -299,19 +299,24 @@ impl<'a> Transaction<'a> {
         self.connection.begin()?;
         for statements in transactions {
             let mut output = Output { answers: Vec::with_capacity(statements.len()), ..Output::default() };
-            self.run(&Vec::from_iter(*statements), true, None, &mut output)?;
+            let changes_before = self.connection.sqlite().total_changes();
+            let ran = self.run(&Vec::from_iter(*statements), true, None, &mut output);
             let context = &mut *self.connection.context();
-            if *self.defined
-                || self.has_changed_locks
-                || context.stop.is_some()
-                || output.unanswered.is_some()
-                || !std::mem::take(&mut context.owed).is_nothing()
-            {
+            let owes = !std::mem::take(&mut context.owed).is_nothing() || output.unanswered.is_some();
+            // A write that is delivered twice usually meets its own key before it has changed a row.
+            let is_traceless = ran.as_ref().is_err_and(|error| error.state == SqlState::UNIQUE_VIOLATION)
+                && self.connection.sqlite().total_changes() == changes_before
+                && !self.connection.sqlite().is_autocommit();
+            let is_spoilt = !is_traceless && (ran.is_err() || owes);
+            if is_spoilt || *self.defined || self.has_changed_locks || context.stop.is_some() {
                 fail!(CANCELED, "the run was stopped");
             }
             (self.carried, context.error) = Default::default();
             context.forget_run();
             context.begin_run(options);
+            if is_traceless {
+                break;
+            }
             ended.push(output);
         }
         self.connection.commit()

@@ -42,8 +42,9 @@ fn statement(dice: &mut StdRng) -> String {
             "INSERT INTO invoices (key, account, body) VALUES ({key}, {account}, repeat('x', {cents} * 70))
              ON CONFLICT (key) DO UPDATE SET account = excluded.account RETURNING id, random()"
         ),
-        20..22 => format!("INSERT INTO invoices (key) VALUES ({key})"),
-        22..26 => format!("DELETE FROM invoices WHERE key = {key} RETURNING id"),
+        20 => format!("INSERT INTO invoices (key) VALUES ({key}), ({account})"),
+        21..23 => format!("INSERT INTO invoices (key) VALUES ({key})"),
+        23..26 => format!("DELETE FROM invoices WHERE key = {key} RETURNING id"),
         26..29 => format!("INSERT INTO lines VALUES ({key}, 'early')"),
         29..33 => format!(
             "INSERT INTO lines VALUES ({key}, 'first'); INSERT INTO invoices (key) VALUES ({key}) ON CONFLICT DO NOTHING"
@@ -65,7 +66,7 @@ fn statement(dice: &mut StdRng) -> String {
 
 #[test]
 fn merged_transactions_give_the_same_answers_and_rows() {
-    let (mut merged_count, mut cut_short) = (0, 0);
+    let (mut merged_count, mut cut_short, mut kept_before_a_failure) = (0, 0, 0);
     for seed in 0..8 {
         let (mut dice, mut database) = (StdRng::seed_from_u64(seed), Database::new());
         assert!(!database.run(SCHEMA).contains("ERROR"));
@@ -84,6 +85,8 @@ fn merged_transactions_give_the_same_answers_and_rows() {
                 (merged_count + count, cut_short + usize::from((2..6).contains(&count)));
             for (at, transaction) in queue.iter().enumerate() {
                 let run = alone(&image, transaction);
+                let has_run_once = merged.as_ref().is_some_and(|it| !it.have_run_twice);
+                kept_before_a_failure += usize::from(at == count && has_run_once && run.result.is_err());
                 if let Some(merged) = merged.as_ref().filter(|_| at < count) {
                     assert!(run.result.is_ok(), "{texts:?}");
                     let (after, (answers, footprint)) =
@@ -101,6 +104,7 @@ fn merged_transactions_give_the_same_answers_and_rows() {
             }
         }
     }
+    assert!(kept_before_a_failure > 5, "{kept_before_a_failure}");
     assert!(
         merged_count > 1000 && cut_short > 100,
         "{merged_count} were merged, and {cut_short} merges cut short"

@@ -1,11 +1,11 @@
 //! How many of a shard's queued writes to [merge](sql::Merged).
 //!
-//! One that cannot be merged makes those before it run twice. So the number grows slowly while merges succeed, and halves when
-//! one is cut short. A shard whose writes all notify, or mostly miss a page, hardly ever tries.
+//! One that cannot be merged may make those before it run twice. So the number grows slowly while merges succeed, and halves when
+//! that happens. A shard whose writes all notify, or mostly miss a page, hardly ever tries.
 
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
-/// They hold the lock for under a millisecond, and one merge in seven meets the retry of a write if 1% are delivered twice.
+/// They hold the lock for under a millisecond.
 const MOST: i32 = 16;
 const AT_FIRST: i32 = 4;
 /// So many run alone once even two could not be merged.
@@ -32,9 +32,9 @@ impl MergeSize {
         }
     }
 
-    pub fn note(&self, was_whole: bool) {
+    pub fn note(&self, has_succeeded: bool) {
         let next = match self.0.load(Relaxed) {
-            size if was_whole => MOST.min(size + 1),
+            size if has_succeeded => MOST.min(size + 1),
             ..=2 => 2 - REST,
             size => (size + 1) / 2,
         };

@@ -95,6 +95,7 @@ impl Change {
 pub struct Merged {
     pub transactions: Vec<(Vec<sql::Answer>, Footprint)>,
     pub change: Option<Change>,
+    pub have_run_twice: bool,
 }
 
 impl Ran {
@@ -344,11 +345,11 @@ impl Runner {
         }
         let ran = merged.as_ref().map(|it| Ran::of_image(it.image.clone(), round));
         self.count(shard, first, Goal::Commit, ran.as_ref(), now - began);
-        let mut transactions = merged?.transactions;
+        let sql::Merged { mut transactions, have_run_twice, .. } = merged?;
         for (answers, _) in &mut transactions {
             count_answers(answers, &front.transit, first.tenant()).ok()?;
         }
-        Some(Merged { transactions, change: ran?.change(image) })
+        Some(Merged { transactions, change: ran?.change(image), have_run_twice })
     }
 
     /// Adds an attempt to `pg_stat_database`. A brief one never waits, so the clock gives its processor time.

@@ -5,12 +5,16 @@
 
 use std::ops::Range;
 
-use super::moves::{Move, Raw, cell, header_bytes, number};
+use super::{
+    comparison::{Comparison, common_prefix},
+    moves::{Move, Raw, cell, header_bytes, number},
+};
 use crate::page::PAGE_SIZE;
 
 /// Fewer bytes are not worth a move.
 const LEAST_BYTES: usize = 12;
-const BLOCK_BYTES: usize = PAGE_SIZE / u64::BITS as usize;
+/// If no more of the blocks that held cells have changed, a few rows have come or gone, and the rest are where they were.
+const FEW_BLOCKS: u32 = 6;
 /// Looking for the new cells of a page among the old takes no more steps than this, which is some 20 µs.
 const MOST_STEPS: usize = 16 << 10;
 
@@ -19,26 +23,27 @@ struct Matcher<'a> {
     new: &'a Raw,
     header_bytes: usize,
     old_pointers: &'a [[u8; 2]],
-    /// A bit for each block that differs, or is followed by one that does.
-    changed: u64,
+    comparison: Comparison<'a>,
+    /// If so, a pointer that is the same is taken to have the same cell, and a cell among changed bytes to be new.
+    have_cells_stayed: bool,
     steps_left: usize,
     moves: Vec<Move>,
 }
 
 /// `None` unless both look like pages of one kind of b-tree.
-pub fn find(old: &Raw, new: &Raw) -> Option<Vec<Move>> {
+pub fn find(comparison: Comparison) -> Option<Vec<Move>> {
+    let (old, new): (&Raw, &Raw) = (comparison.old.try_into().ok()?, comparison.new.try_into().ok()?);
     if old[0] != new[0] {
         return None;
     }
     let header_bytes = header_bytes(old)?;
-    let blocks = old.as_chunks::<BLOCK_BYTES>().0.iter().zip(new.as_chunks::<BLOCK_BYTES>().0);
-    let changed = blocks.rev().fold(0, |bits, (old, new)| bits << 1 | u64::from(super::differ(old, new)));
     let mut matcher = Matcher {
         old,
         new,
         header_bytes,
         old_pointers: pointers(old)?,
-        changed: changed | changed >> 1,
+        comparison,
+        have_cells_stayed: comparison.blocks_from(number(old, 5)?).count_ones() <= FEW_BLOCKS,
         steps_left: MOST_STEPS,
         moves: Vec::new(),
     };
@@ -62,18 +67,18 @@ impl Matcher<'_> {
     fn match_cells(&mut self, new_pointers: &[[u8; 2]]) -> Option<()> {
         // The first old cell that has not been passed, and the first that no new one has resembled either.
         let (mut next, mut next_alike) = (0, 0);
-        let mut last_start = 0;
-        for (index, pointer) in new_pointers.iter().enumerate() {
-            let start = offset(pointer);
-            let is_untouched = start < PAGE_SIZE && self.changed >> (start / BLOCK_BYTES) & 1 == 0;
-            let is_in_a_run = matches!(self.moves.last(), Some(Move::Cells { .. }));
-            if is_untouched && !is_in_a_run && self.old_pointers.get(next) == Some(pointer) {
-                self.keep_cell(index, next);
-                next += 1;
+        let (mut index, mut last_start) = (0, 0);
+        while let Some(pointer) = new_pointers.get(index) {
+            let kept = self.count_kept(&new_pointers[index..], next);
+            if kept > 0 {
+                self.keep_cells(index, next, kept);
+                (index, next) = (index + kept, next + kept);
                 continue;
             }
+            let start = offset(pointer);
             let bytes = cell(self.new, start)?;
-            if let Some(found) = self.search(next, bytes) {
+            let is_new = self.have_cells_stayed && !self.is_untouched(start);
+            if !is_new && let Some(found) = self.search(next, bytes) {
                 let end = start + bytes.len();
                 match self.moves.last_mut() {
                     Some(Move::Cells { to, from, count, .. })
@@ -81,7 +86,7 @@ impl Matcher<'_> {
                     {
                         *count += 1;
                     }
-                    _ if self.old_pointers[found] == *pointer => self.keep_cell(index, found),
+                    _ if self.old_pointers[found] == *pointer => self.keep_cells(index, found, 1),
                     _ => self.moves.push(Move::Cells { to: index, from: found, count: 1, end }),
                 }
                 (next, last_start) = (found + 1, start);
@@ -89,20 +94,38 @@ impl Matcher<'_> {
                 next_alike = next_alike.max(next);
                 next_alike += usize::from(self.borrow_ends(next_alike, start, bytes));
             }
+            index += 1;
         }
         Some(())
     }
 
-    /// Only its pointer may have moved.
-    fn keep_cell(&mut self, index: usize, old_index: usize) {
+    /// Whether the block in which a cell begins is as it was, and the next too.
+    fn is_untouched(&self, start: usize) -> bool {
+        start < PAGE_SIZE && self.comparison.blocks_from(start) & 0b11 == 0
+    }
+
+    /// How many of these pointers, and of the old ones from `next` on, lead to the same cells as far as that is plain to see.
+    fn count_kept(&self, new_pointers: &[[u8; 2]], next: usize) -> usize {
+        let old_pointers = self.old_pointers.get(next..).unwrap_or_default();
+        if self.have_cells_stayed {
+            return common_prefix(old_pointers.as_flattened(), new_pointers.as_flattened()) / 2;
+        } else if matches!(self.moves.last(), Some(Move::Cells { .. })) {
+            return 0;
+        }
+        let pairs = old_pointers.iter().zip(new_pointers);
+        pairs.take_while(|(old, new)| old == new && self.is_untouched(offset(new))).count()
+    }
+
+    /// Only their pointers may have moved.
+    fn keep_cells(&mut self, index: usize, old_index: usize, count: usize) {
         let [pointer, old_pointer] = [index, old_index].map(|index| self.header_bytes + 2 * index);
         match self.moves.last_mut() {
             Some(Move::Bytes { to, from, length })
                 if (*to + *length, *from + *length) == (pointer, old_pointer) =>
             {
-                *length += 2;
+                *length += 2 * count;
             }
-            _ => self.moves.push(Move::Bytes { to: pointer, from: old_pointer, length: 2 }),
+            _ => self.moves.push(Move::Bytes { to: pointer, from: old_pointer, length: 2 * count }),
         }
     }
 
@@ -155,10 +178,10 @@ impl Matcher<'_> {
     }
 
     fn clear(&mut self, free: Range<usize>) {
-        let (Some(old), Some(new)) = (self.old.get(free.clone()), self.new.get(free.clone())) else { return };
-        let Some(first) = super::first_difference(old, new, 0) else { return };
-        if new.len() - first >= LEAST_BYTES && new[first..].iter().fold(0, |all, byte| all | byte) == 0 {
-            self.moves.push(Move::Zeros { to: free.start + first, length: new.len() - first });
+        let Some(to) = self.comparison.first_difference(free.start) else { return };
+        let Some(rest) = self.new.get(to..free.end) else { return };
+        if rest.len() >= LEAST_BYTES && rest.iter().fold(0, |all, byte| all | byte) == 0 {
+            self.moves.push(Move::Zeros { to, length: rest.len() });
         }
     }
 }

@@ -12,6 +12,7 @@
 //! The checksum is of the patched page, not of the patch, so a delta replayed on the wrong version
 //! is an error and never a wrong row.
 
+mod comparison;
 mod matching;
 mod moves;
 mod patched;
@@ -22,6 +23,7 @@ use bytes::Bytes;
 pub use patched::Patched;
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::comparison::Comparison;
 use crate::{
     image::Generation,
     page::{HEADER_SIZE, PAGE_SIZE, Page, PageNumber, copy_of},
@@ -135,16 +137,17 @@ impl Encoder {
         let mut left_out = 0;
         self.patch(number, checksum(new), |bytes| {
             let start = bytes.len();
-            match old {
-                Some(old) => push_differences(bytes, old, new),
+            let comparison = old.map(|old| Comparison::of(old, new));
+            match comparison {
+                Some(comparison) => push_differences(bytes, comparison),
                 None => push_range(bytes, 0, new),
             }
-            if let Some(old) = old
+            if let Some(comparison) = comparison
                 && bytes.len() - start > SHORT_PATCH_BYTES
                 && !may_leave_out
                 && bucket::format::active() >= FIRST_FORMAT_WITH_MOVES
             {
-                shorten_by_moves(bytes, start, old, new);
+                shorten_by_moves(bytes, start, comparison);
             }
             let length = bytes.len() - start;
             if may_leave_out && length > 0 && is_rewritten(number, length, pages_before) {
@@ -198,23 +201,23 @@ fn push_range(out: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
 }
 
 /// `out` has a patch's ranges from `start` on. If they are shorter after some moves, they are replaced.
-fn shorten_by_moves(out: &mut Vec<u8>, start: usize, old: &[u8], new: &[u8]) {
-    let (Ok(old), Ok(new)) = (old.try_into(), new.try_into()) else { return };
-    let Some(found) = matching::find(old, new).filter(|found| !found.is_empty()) else { return };
+fn shorten_by_moves(out: &mut Vec<u8>, start: usize, comparison: Comparison) {
+    let Some(found) = matching::find(comparison).filter(|found| !found.is_empty()) else { return };
+    let Ok::<&moves::Raw, _>(old) = comparison.old.try_into() else { return };
     let (mut guess, mut encoded, end) = (*old, Vec::with_capacity(8 * found.len()), out.len());
     found.into_iter().for_each(|it| it.encode(&mut encoded));
-    if encoded.len() < end - start && moves::apply(&mut guess, &encoded).is_some() {
+    if encoded.len() < end - start && moves::apply_to_copy(old, &mut guess, &encoded).is_some() {
         push_range(out, MOVES, &encoded);
-        push_differences(out, &guess, new);
+        push_differences(out, Comparison::of(&guess, comparison.new));
         let longer = if out.len() - end < end - start { start..end } else { end..out.len() };
         out.drain(longer);
     }
 }
 
 /// Ranges end at the first whole word that is equal, since a shorter gap costs less than a prefix.
-fn push_differences(out: &mut Vec<u8>, old: &[u8], new: &[u8]) {
+fn push_differences(out: &mut Vec<u8>, comparison @ Comparison { old, new, .. }: Comparison) {
     let mut at = 0;
-    while let Some(start) = first_difference(old, new, at) {
+    while let Some(start) = comparison.first_difference(at) {
         let words = old[start..].as_chunks::<8>().0.iter().zip(new[start..].as_chunks::<8>().0);
         at = start + 8 * words.take_while(|(old, new)| old != new).count();
         if at + 8 > new.len() {
@@ -223,20 +226,6 @@ fn push_differences(out: &mut Vec<u8>, old: &[u8], new: &[u8]) {
         let last = (start..at).rfind(|&index| old[index] != new[index]).expect("the first byte differs");
         push_range(out, start, &new[start..=last]);
     }
-}
-
-/// `!=` would call the C library.
-fn differ<const N: usize>(old: &[u8; N], new: &[u8; N]) -> bool {
-    old.iter().zip(new).fold(0, |all, (old, new)| all | (old ^ new)) != 0
-}
-
-fn first_difference(old: &[u8], new: &[u8], from: usize) -> Option<usize> {
-    fn equal_prefix<const STEP: usize>(old: &[u8], new: &[u8], from: usize) -> usize {
-        let steps = old[from..].as_chunks::<STEP>().0.iter().zip(new[from..].as_chunks::<STEP>().0);
-        from + STEP * steps.take_while(|(old, new)| !differ(old, new)).count()
-    }
-    let from = equal_prefix::<8>(old, new, equal_prefix::<128>(old, new, from));
-    (from..new.len()).find(|&index| old[index] != new[index])
 }
 
 /// A delta whose framing has been checked: its patches are in order and in bounds.

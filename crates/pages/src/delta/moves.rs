@@ -71,10 +71,14 @@ impl Move {
 }
 
 /// `None` if they are malformed, or were made for another page. That leaves it in any state.
-pub fn apply(page: &mut Raw, mut moves: &[u8]) -> Option<()> {
-    let old = *page;
+pub fn apply(page: &mut Raw, moves: &[u8]) -> Option<()> {
+    apply_to_copy(&{ *page }, page, moves)
+}
+
+/// The same, for a `copy` of the `old` page.
+pub fn apply_to_copy(old: &Raw, copy: &mut Raw, mut moves: &[u8]) -> Option<()> {
     while !moves.is_empty() {
-        Move::decode(&mut moves)?.make(&old, page)?;
+        Move::decode(&mut moves)?.make(old, copy)?;
     }
     Some(())
 }

@@ -59,7 +59,7 @@ fn moves_halve_the_patches_of_wide_rows_and_random_keys() {
         let delta = encoded(&old, &new);
         assert!(applied(&delta, &old) == Some(new.clone()));
         let (before, length) = (plain.len(), Delta::parse(&delta).unwrap().patches[0].ranges.len());
-        push_differences(&mut plain, &old[..], &new[..]);
+        push_differences(&mut plain, Comparison::of(&old[..], &new[..]));
         assert!(length <= plain.len() - before);
         with_moves += length;
     }

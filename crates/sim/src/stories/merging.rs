@@ -59,3 +59,28 @@ pub async fn queued_writes_wait_for_a_locked_row(cluster: &Cluster) -> Step {
     };
     join!(join_all((0..WRITERS).map(write)), hold).1
 }
+
+/// Each write takes half a second of the rate. Those that have waited may run two seconds ahead, and then a merge writes on credit.
+pub async fn queued_writes_keep_to_their_write_rate(cluster: &Cluster) -> Step {
+    let table = format!("{}.notes", database_name(0));
+    let mut creator = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
+    creator.query(&format!("CREATE TABLE {table} (body text)")).await.map_err(|_| Halt::Astray)?;
+    let (began, most_ahead) = (cluster.world.now(), Cell::new(0));
+    let written = Cell::new(0_u128);
+    let write = async |_| {
+        let Ok(mut writer) = cluster.log_in(0).await else { return };
+        let Ok(_) = writer.query("SET bucketbound.write_rate = '2kB'").await else { return };
+        let insert = format!("INSERT INTO {table} VALUES (repeat(md5(random()::text), 32))");
+        for _ in 0..4 {
+            let has_written = writer.query(&format!("BEGIN; SAVEPOINT s; {insert}; COMMIT")).await.is_ok();
+            written.set(written.get() + u128::from(has_written));
+            let ahead = written.get().saturating_sub((cluster.world.now() - began).as_millis() / 500);
+            most_ahead.set(most_ahead.get().max(ahead));
+        }
+    };
+    join_all((0..WRITERS).map(write)).await;
+    match most_ahead.get() {
+        ahead if ahead <= 5 + WRITERS as u128 => Ok(()),
+        ahead => Err(Halt::Wrong(format!("{ahead} writes were ahead of their rate"))),
+    }
+}

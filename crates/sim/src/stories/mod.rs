@@ -373,6 +373,7 @@ pub static STORIES: &[Story] = &stories![
     errands::an_owner_of_many_dies_on_a_slow_bucket in errands::many_on_a_slow_bucket,
     merging::merged_writes_meet_duplicates_payments_and_a_death in merging::prepare,
     merging::queued_writes_wait_for_a_locked_row in merging::prepare,
+    merging::queued_writes_keep_to_their_write_rate in merging::prepare,
     chains::a_proposal_is_lost_with_its_connection in trio_of_owners,
     chains::a_voter_dies_before_its_prepare_is_stored in trio_of_owners,
     chains::an_abort_is_lost_with_its_connection in distant_trio,
