@@ -369,6 +369,21 @@ fn now_divides_what_went_through_any_node() {
 }
 
 #[test]
+fn a_moment_that_now_gave_is_in_the_order_of_the_present() {
+    let opposite_orders = || {
+        story()
+            .tell((0, 9), Committed, &[append(X)])
+            .tell((2, 3), Committed, &[append(Y)])
+            .tell((4, 5), Committed, &[read(X, &[])])
+            .looks_back(5, &[read(X, &[100]), read(Y, &[])])
+            .ends_with(X, &[100])
+            .ends_with(Y, &[200])
+    };
+    opposite_orders().passes();
+    opposite_orders().hears_now(5, 0, 1).shows(&[RealTimeCycle]);
+}
+
+#[test]
 fn a_copy_is_of_the_time_when_it_was_made_and_stays_so() {
     let copied =
         |seconds| paid((2, 3)).tell(seconds, Committed, &[balance(BOB, &[], 0)]).in_copy("a", "a", 7);

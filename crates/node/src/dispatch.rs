@@ -100,6 +100,7 @@ impl Handler for Incarnation {
                 self.shared.clock.now();
                 Box::pin(std::future::ready(plain(Ok(Reply::Done))))
             }
+            Request::Order(step) => Box::pin(async move { plain(self.timekeeper.orderer.answer(step).await) }),
             Request::Moment => Box::pin(async move {
                 // The present of a standby may hold half of a payment.
                 if let Err(cause) = self.shared.expect_primary() {
@@ -344,6 +345,13 @@ impl Incarnation {
                 if !is_admitted {
                     self.admit(Stage::Shards, task).await?;
                 }
+                let ordered = self.shared.clock.ordered();
+                if let Some(shard) = &shard
+                    && shard.awaits_stamp_within(ordered)
+                    && task.reads_present()
+                {
+                    Box::pin(shard.await_ordered(&self.host, ordered)).await;
+                }
                 Ok(shard)
             });
             self.health.unless_canceled(cancel, admitted).await
@@ -414,7 +422,7 @@ impl Incarnation {
             Task::Insist(bid) => {
                 Box::pin(self.health.unless_canceled(cancel, self.participant.insist(&shard, bid))).await
             }
-            Task::Frontier => self.overlays.frontier(&shard),
+            Task::Frontier => Box::pin(self.health.unless_canceled(cancel, self.overlays.frontier(&shard))).await,
             Task::Pin { pin, cut, claim, reads } => self.overlays.pin(&shard, pin, cut, claim, reads),
             Task::Open | Task::OpenToDrop => Ok(Reply::Done),
             Task::Run(..) | Task::Coordinate(..) => unreachable!("it is served elsewhere"),

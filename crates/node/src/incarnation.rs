@@ -175,7 +175,7 @@ impl Incarnation {
             &sequencing,
             LogRecovery::new(host, bucket, &shared.clock, cx.me, &resolver),
         );
-        let timekeeper = Timekeeper::new(cx, &health, &peers, &recovery);
+        let timekeeper = Timekeeper::new(cx, &health, &prover, &peers, &recovery);
         let filer = Filer::new(cx, Compactor::start(host, bucket, &cx.log, tuning));
         let groups = Groups::new(cx, &router, &recovery, &filer);
         let cleanup = Cleanup::new(cx, &router, &recovery, &groups);

@@ -44,6 +44,7 @@ const DISPUTED: i64 = UNKNOWN + 1;
 pub struct Clock {
     host: Host,
     latest: AtomicU64,
+    ordered: AtomicU64,
     bucket_time: AtomicU64,
     /// What the bucket's clock read when this machine's uptime was zero, by our estimate.
     bucket_time_at_boot: AtomicI64,
@@ -61,6 +62,7 @@ impl Clock {
         Arc::new(Self {
             host: host.clone(),
             latest,
+            ordered: AtomicU64::new(0),
             bucket_time,
             bucket_time_at_boot,
             dated_at,
@@ -80,6 +82,17 @@ impl Clock {
         if moment > self.latest() {
             self.latest.fetch_max(moment.0, SeqCst);
         }
+    }
+
+    /// The latest moment that is being given a place in the order of the present. A read of the present must take in every
+    /// write within it, though that is not durable yet.
+    pub fn ordered(&self) -> Timestamp {
+        Timestamp(self.ordered.load(SeqCst))
+    }
+
+    pub fn put_in_order(&self, moment: Timestamp) {
+        self.observe(moment);
+        self.ordered.fetch_max(moment.0, SeqCst);
     }
 
     /// A moment that is no lower than any stamp so far, and lower than any to come.

@@ -12,8 +12,7 @@ use sim::{Point, Verb};
 const SECOND: Duration = Duration::from_secs(1);
 
 #[test]
-#[should_panic(expected = "two readers saw two writes in opposite orders")]
-fn known_bug_a_fleet_table_and_the_present_order_two_writes_differently() {
+fn a_fleet_table_and_the_present_agree_on_the_order_of_two_writes() {
     on_the_first_of(3, 60 * SECOND, async |cluster| {
         join!(cluster.join(1), cluster.join(2));
         let names = Vec::from_iter((0..8).map(|number| format!("d{number}")));

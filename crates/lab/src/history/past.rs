@@ -21,7 +21,7 @@ pub struct Past {
 }
 
 /// A time by the cluster's clocks, in microseconds since 1970.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Moment(pub u64);
 
 /// One answer to `SELECT now()`.
@@ -32,10 +32,10 @@ pub struct Now {
     pub asked: Range<Duration>,
 }
 
-/// A transaction that read the past, or the rows that were found in a copy.
+/// A transaction that read the past or fleet tables, or the rows that were found in a copy.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reading {
-    /// `None` for a copy of the present.
+    /// `None` for fleet tables, and for a copy of the present.
     pub as_of: Option<Moment>,
     /// For a copy, it has the times of CREATE DATABASE, and names the rows of the template.
     pub transaction: Transaction,

@@ -9,6 +9,7 @@ pub mod court;
 pub mod judge;
 pub mod mapper;
 pub mod observer;
+pub mod ordering;
 pub mod planner;
 pub mod probation;
 pub mod recovery;

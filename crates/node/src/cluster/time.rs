@@ -5,7 +5,7 @@
 //! clock, and then tell each the result. `models/now.py` checks that. A peer that does not answer may have
 //! acknowledged a write that is ahead of all our clocks, so we tell no time until it answers or its log is sealed.
 //! Nodes that have yet to join, or are on standby, learn the result from a mark in the bucket.
-//! What a moment holds never depends on any of this.
+//! What a moment holds never depends on any of this. One that a client will read is also [put in order](super::ordering).
 
 use std::{
     sync::{
@@ -16,16 +16,17 @@ use std::{
 };
 
 use bucket::envelope::Corrupt;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join, join_all};
 use host::{Host, TICK};
 use parking_lot::Mutex;
-use protocol::{Clock, IncarnationId, Members, Policy, Retention, Timestamp};
+use protocol::{Clock, IncarnationId, Members, Policy, Retention, Roster, Timestamp};
 use tokio::sync::{Notify, SetOnce};
 use values::{SqlState, Zone};
 
-use super::recovery::Recovery;
+use super::{ordering::Orderer, recovery::Recovery};
 use crate::{
     health::Health,
+    proof::Prover,
     rpc::{
         link::HANG_UP_AFTER,
         message::Request,
@@ -41,6 +42,15 @@ struct Wave {
     number: u64,
     /// The silent nodes on standby. `None` unless all others answered.
     passed_over: Option<Vec<IncarnationId>>,
+    took: Duration,
+}
+
+/// For those who wait for the next time mark.
+#[derive(Default)]
+struct NextMark {
+    wants_order: bool,
+    /// Set once it is stored, with the moment that has been put in order, if any.
+    stored: Arc<SetOnce<Option<Timestamp>>>,
 }
 
 pub struct Timekeeper {
@@ -51,11 +61,12 @@ pub struct Timekeeper {
     health: Arc<Health>,
     peers: Arc<Peers>,
     recovery: Arc<Recovery>,
+    pub orderer: Orderer,
     waves_begun: AtomicU64,
     /// The last that has ended. The lock is held during the next, so that concurrent askers share one.
     last_wave: tokio::sync::Mutex<Wave>,
-    /// Set once the next time mark is stored. It is there while someone waits for that.
-    next_mark: Mutex<Option<Arc<SetOnce<()>>>>,
+    /// It is there while someone waits for it.
+    next_mark: Mutex<Option<NextMark>>,
     mark_wanted: Notify,
 }
 
@@ -63,6 +74,7 @@ impl Timekeeper {
     pub fn new(
         cx: &Context,
         health: &Arc<Health>,
+        prover: &Arc<Prover>,
         peers: &Arc<Peers>,
         recovery: &Arc<Recovery>,
     ) -> Arc<Self> {
@@ -74,6 +86,7 @@ impl Timekeeper {
             health: health.clone(),
             peers: peers.clone(),
             recovery: recovery.clone(),
+            orderer: Orderer::new(cx, prover, peers),
             waves_begun: AtomicU64::new(0),
             last_wave: Default::default(),
             next_mark: Mutex::default(),
@@ -86,7 +99,7 @@ impl Timekeeper {
         loop {
             let passed_over = self.meet_everyone().await?;
             let now = self.clock.now();
-            self.mark_time().await?;
+            self.mark_time(false).await?;
             // Only a listing from after this call shows that they have acknowledged nothing before it.
             let roster = self.members.roster();
             if passed_over.iter().all(|node| roster.live.get(node).is_some_and(|it| it.is_on_standby)) {
@@ -96,25 +109,72 @@ impl Timekeeper {
         }
     }
 
-    /// Returns once any node that our roster lacks will begin with its clock past ours.
-    async fn mark_time(&self) -> Result<(), Cause> {
-        let marked = self.next_mark.lock().get_or_insert_default().clone();
-        self.mark_wanted.notify_one();
-        self.health.within_deadline(marked.wait()).await.map(drop)
+    /// The same, for a moment that also has a place in the order of all transactions, at some instant during this call.
+    pub async fn agree_in_order(&self) -> Result<Timestamp, Refusal> {
+        if bucket::format::active() < 14 {
+            return self.agree().await;
+        }
+        let mut gives_up_at = None;
+        loop {
+            // So that no log is paused for a peer that is known to be silent.
+            self.meet_everyone().await?;
+            if let Some(moment) = self.mark_time(true).await? {
+                return Ok(moment);
+            } else if self.host.now() > *gives_up_at.get_or_insert(self.host.now() + HANG_UP_AFTER) {
+                return Err(Cause::Unreachable.into());
+            }
+        }
     }
 
-    /// Stores one mark for all who are waiting. It is a task of its own, so that no client can leave a mark undeleted.
+    /// Returns once any node that our roster lacks will begin with its clock past ours. See [`NextMark::stored`].
+    async fn mark_time(&self, wants_order: bool) -> Result<Option<Timestamp>, Cause> {
+        let stored = {
+            let mut next = self.next_mark.lock();
+            let next = next.get_or_insert_default();
+            next.wants_order |= wants_order;
+            next.stored.clone()
+        };
+        self.mark_wanted.notify_one();
+        self.health.within_deadline(stored.wait()).await.copied()
+    }
+
+    async fn store_mark(&self) {
+        self.members.time_marks.store(self.clock.latest()).await;
+        // A node stores its heartbeat before it lists, so one that has missed the mark is in this listing.
+        self.members.refresh().await;
+    }
+
+    /// Puts a moment in order, and stores the mark for it.
+    async fn order_and_mark(&self) -> Option<Timestamp> {
+        let (before, wave) = (self.members.roster(), self.last_wave.lock().await.took);
+        let (_, nodes) = self.whom_to_ask(&before);
+        let paused = match self.hear_the_dead_of(&before).await {
+            Ok(()) => Some(self.orderer.pause_and_tell(&nodes, wave).await),
+            Err(_) => None,
+        };
+        let resumed = paused.map(|paused| self.health.within_deadline(self.orderer.resume(paused)));
+        let (moment, ()) = join(OptionFuture::from(resumed), self.store_mark()).await;
+        // A node that took no part may have written on either side of the moment, at any time.
+        let after = self.members.roster();
+        let mut writers =
+            after.live.iter().filter(|(_, it)| !it.is_on_standby).map(|(node, _)| node).chain(&after.gone);
+        let had_everyone = writers.all(|node| nodes.binary_search(node).is_ok() || before.gone.contains(node));
+        moment?.ok()?.filter(|_| had_everyone)
+    }
+
+    /// Stores one mark for all who are waiting. It is a task of its own, so that no client can leave a mark undeleted, or a log paused.
     pub async fn keep_marking(self: Arc<Self>) {
         let (marks, has_listed) = (&self.members.time_marks, Notify::new());
         let store = async {
             loop {
                 self.mark_wanted.notified().await;
-                let Some(marked) = self.next_mark.lock().take() else { continue };
-                let next_at = self.host.now() + marks.gap();
-                marks.store(self.clock.latest()).await;
-                // A node stores its heartbeat before it lists, so one that has missed the mark is in this listing.
-                self.members.refresh().await;
-                let _ = marked.set(());
+                let Some(NextMark { wants_order, stored }) = self.next_mark.lock().take() else { continue };
+                let (next_at, mut moment) = (self.host.now() + marks.gap(), None);
+                match wants_order {
+                    true => moment = self.order_and_mark().await,
+                    false => self.store_mark().await,
+                }
+                let _ = stored.set(moment);
                 has_listed.notify_one();
                 self.host.sleep_until(next_at).await;
             }
@@ -148,7 +208,10 @@ impl Timekeeper {
 
     /// Recovering a log takes our clock past it. Nobody can read what a damaged one holds, so its clock is of no use.
     async fn hear_the_dead(&self) -> Result<(), Refusal> {
-        let roster = self.members.roster();
+        self.hear_the_dead_of(&self.members.roster()).await
+    }
+
+    async fn hear_the_dead_of(&self, roster: &Roster) -> Result<(), Refusal> {
         let logs = roster.gone.iter().map(|&dead| self.recovery.logs.recover(dead, &*self.recovery));
         self.health.within_deadline(join_all(logs)).await?;
         Ok(())
@@ -158,7 +221,7 @@ impl Timekeeper {
     pub async fn fix_present(&self) -> Result<(Timestamp, Duration), Refusal> {
         // The record takes our clock past every moment that was fixed before, even by nodes that have all gone.
         let period = self.consult(self.retention.newest()).await?.period;
-        let now = self.agree().await?;
+        let now = self.agree_in_order().await?;
         self.consult(self.retention.fix_names(now)).await?;
         Ok((now, period))
     }
@@ -168,16 +231,20 @@ impl Timekeeper {
         let asked_after = self.waves_begun.load(SeqCst);
         let mut last = self.last_wave.lock().await;
         if last.number <= asked_after {
-            let (number, roster) = (self.waves_begun.fetch_add(1, SeqCst) + 1, self.members.roster());
-            let (passed_over, peers): (Vec<_>, Vec<_>) = roster
-                .live
-                .keys()
-                .partition(|&node| roster.live[node].is_on_standby && !self.peers.is_answering(*node));
+            let (number, began) = (self.waves_begun.fetch_add(1, SeqCst) + 1, self.host.now());
+            let (passed_over, peers) = self.whom_to_ask(&self.members.roster());
             let replies =
                 join_all(peers.iter().map(|&node| self.peers.ask_promptly(node, Request::Time))).await;
-            *last = Wave { number, passed_over: replies.iter().all(Option::is_some).then_some(passed_over) };
+            let passed_over = replies.iter().all(Option::is_some).then_some(passed_over);
+            *last = Wave { number, passed_over, took: self.host.now() - began };
         }
         last.passed_over.clone()
+    }
+
+    /// Those that a wave passes over, and the others, each in order.
+    fn whom_to_ask(&self, roster: &Roster) -> (Vec<IncarnationId>, Vec<IncarnationId>) {
+        let is_passed_over = |node: &IncarnationId| roster.live[node].is_on_standby && !self.peers.is_answering(*node);
+        roster.live.keys().partition(|node| is_passed_over(node))
     }
 
     /// Refuses a moment that is too old, or in the future. Otherwise our clock has reached it, so no client can

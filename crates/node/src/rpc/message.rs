@@ -178,6 +178,16 @@ impl Task {
         }
     }
 
+    /// Whether it may answer from a version of the present without taking the shard's lock.
+    pub fn reads_present(&self) -> bool {
+        match self {
+            Self::Step { footing, .. } => matches!(footing, Footing::Tip | Footing::Newest),
+            Self::Describe { terms, .. } => terms.as_of.is_none(),
+            Self::Repin { anchor, .. } => anchor.moment.is_none(),
+            _ => matches!(self, Self::Run(..) | Self::Frontier),
+        }
+    }
+
     /// The latest time of day that its client's node has given to the new statements of its first part.
     pub fn dated(&self) -> Option<Timestamp> {
         let part = match self {
@@ -319,6 +329,17 @@ pub enum Request {
     Expect(Box<Arriving>),
     /// Stop using your copy of this shared database, and reply once all that went by it has settled. From format 14.
     Recall(ShardId),
+    /// From format 14.
+    Order(Ordering),
+}
+
+/// The waves that give a moment its [place in the order](crate::cluster::ordering).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Ordering {
+    /// With a name for the pause, and the longest that it may last.
+    Pause(u64, Duration),
+    Tell(Timestamp),
+    Resume(u64),
 }
 
 impl Request {

@@ -36,10 +36,13 @@ pub struct Lock {
     /// See [`Guard::spare_lockers`].
     spares_lockers: AtomicBool,
     /// While it is held for a coordinator, a moment that the transaction's stamp will be above. Otherwise zero.
+    /// It has [`HAS_STAMP`] set once the prepare has arrived.
     stamp_floor: AtomicU64,
     stamped: Notify,
     waiters: Mutex<Waiters>,
 }
+
+const HAS_STAMP: u64 = 1 << 63;
 
 /// In the order in which their transactions began, so that one which had to plan again keeps its place.
 type Queue = BTreeMap<(Instant, u64), Arc<Notify>>;
@@ -140,8 +143,16 @@ impl Lock {
     }
 
     pub fn awaits_stamp_within(&self, moment: Timestamp) -> bool {
-        let floor = self.stamp_floor.load(Ordering::SeqCst);
+        let floor = self.stamp_floor.load(Ordering::SeqCst) & !HAS_STAMP;
         (1..moment.0).contains(&floor)
+    }
+
+    /// Has the holder's prepare refused if it is stamped within `moment`, unless it has arrived already.
+    pub fn refuse_stamp_within(&self, moment: Timestamp) {
+        let raise = |floor| (1..moment.0).contains(&floor).then_some(moment.0);
+        if self.stamp_floor.try_update(Ordering::SeqCst, Ordering::SeqCst, raise).is_ok() {
+            self.stamped.notify_waiters();
+        }
     }
 
     pub fn waiting(&self) -> usize {
@@ -175,6 +186,11 @@ impl Guard {
     /// For a coordinator's lock, before the coordinator hears that it has it. `floor` is our clock.
     pub fn expect_stamp_above(&self, floor: Timestamp) {
         self.0.stamp_floor.store(floor.0.max(1), Ordering::SeqCst);
+    }
+
+    /// Whether a prepare with this stamp may be appended.
+    pub fn accept_stamp(&self, stamp: Timestamp) -> bool {
+        self.0.stamp_floor.fetch_or(HAS_STAMP, Ordering::SeqCst) < stamp.0
     }
 
     /// For a definition that holds it at [`Rank::SLOW`]. Those who lock rows need not wait for its end.

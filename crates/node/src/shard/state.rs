@@ -24,6 +24,7 @@ use super::{
 use crate::config::Tuning;
 use crate::rpc::{
     arrival::Rates,
+    link::LEAST_PATIENCE,
     place::{LOCK_PATIENCE, Rank, Wait, Waiter},
     plan::Heat,
     plan::Part,
@@ -259,19 +260,20 @@ impl Shard {
         self.serve(now, |state| state.history.tip())
     }
 
-    /// The version for a transaction that only reads. It waits for no write that is still on its way.
-    pub fn newest_durable(&self, now: Instant) -> Result<Tip<Image>, Cause> {
-        self.serve(now, |state| state.history.newest_durable())
+    /// The version for a transaction that only reads. It waits for no write that is still on its way, except for those within
+    /// the moment that was last [`ordered`](protocol::Clock::ordered).
+    pub fn readable(&self, now: Instant, ordered: Timestamp) -> Result<Tip<Image>, Cause> {
+        self.serve(now, |state| state.history.taking_in(ordered, state.history.newest_durable()))
     }
 
     /// The same for a read that takes no lock and keeps nothing. That is served until the next lease may exist.
-    pub fn newest_durable_until_left(&self, now: Instant) -> Result<Tip<Image>, Cause> {
+    pub fn readable_until_left(&self, now: Instant, ordered: Timestamp) -> Result<Tip<Image>, Cause> {
         let mut state = self.state.lock();
         if state.tenure == Tenure::Left || state.awaits_copy {
             return Err(Cause::Moving);
         }
         state.traffic.count_use(now);
-        Ok(state.history.newest_durable())
+        Ok(state.history.taking_in(ordered, state.history.newest_durable()))
     }
 
     /// Counts one use of the shard, unless we have stopped serving it.
@@ -402,6 +404,16 @@ impl Shard {
     /// Whether that would have to wait.
     pub fn awaits_stamp_within(&self, moment: Timestamp) -> bool {
         self.lock.awaits_stamp_within(moment)
+    }
+
+    /// The same for a read of the present, which must not wait long for a lock. A holder that is slow has hardly ever been
+    /// stamped yet, so it loses nothing if we refuse a stamp within the moment.
+    pub async fn await_ordered(&self, host: &Host, ordered: Timestamp) {
+        if !self.is_held_slowly() {
+            host.timeout(LEAST_PATIENCE, self.stamped_through(ordered)).await;
+        }
+        self.lock.refuse_stamp_within(ordered);
+        self.stamped_through(ordered).await;
     }
 
     pub fn is_held_slowly(&self) -> bool {

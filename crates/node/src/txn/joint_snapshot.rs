@@ -25,7 +25,7 @@ use futures::{
 };
 use host::{Host, Set};
 use pages::Image;
-use protocol::{Cut, Decision, Frontier, IncarnationId, Outcome, Tip, TxnId};
+use protocol::{Clock, Cut, Decision, Frontier, IncarnationId, Outcome, Tip, TxnId};
 
 use super::{ballots::merge, coordinator::Coordinator};
 use crate::{
@@ -54,6 +54,7 @@ const PARTS_AT_ONCE: usize = 64;
 pub struct JointSnapshots {
     host: Host,
     me: IncarnationId,
+    clock: Arc<Clock>,
     claims: Claims,
     peers: Arc<Peers>,
     router: Arc<Router>,
@@ -71,6 +72,7 @@ impl JointSnapshots {
         Arc::new(Self {
             host: cx.host.clone(),
             me: cx.me,
+            clock: cx.shared.clock.clone(),
             claims: cx.shared.claims.clone(),
             peers,
             router,
@@ -122,7 +124,8 @@ impl JointSnapshots {
         let unlisted = self.unlisted(&frontier).await;
         shard.serve(self.host.now(), |state| {
             let cut = unlisted.and_then(|unlisted| state.history.cut(cut_of(&frontier[0], &unlisted)));
-            cut.unwrap_or_else(|| state.history.newest_durable())
+            let in_effect = cut.unwrap_or_else(|| state.history.newest_durable());
+            state.history.taking_in(self.clock.ordered(), in_effect)
         })
     }
 

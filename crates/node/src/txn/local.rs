@@ -101,7 +101,7 @@ impl LocalTransactions {
         } else {
             let mut tip = match part.terms.reads {
                 // Asking the sequencer would save it little, since it has to wait for its confirmation anyway.
-                Reads::Confirmed => shard.newest_durable_until_left(self.host.now())?,
+                Reads::Confirmed => shard.readable_until_left(self.host.now(), self.shared.clock.ordered())?,
                 Reads::Leased => Box::pin(self.joint_snapshots.version_in_effect(shard)).await?,
             };
             let (mut is_newest, mut passing) = (false, None);
@@ -201,6 +201,7 @@ impl LocalTransactions {
     }
 
     pub async fn exists(&self, shard: &Shard) -> Result<Reply, Refusal> {
+        shard.await_ordered(&self.host, self.shared.clock.ordered()).await;
         let (tip, changes) =
             shard.serve(self.host.now(), |state| (state.history.tip(), state.changes_of_existence))?;
         let existence =

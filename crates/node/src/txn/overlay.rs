@@ -33,7 +33,7 @@ use crate::{
         copies::Copies,
         pins::{Basis, Pin, Pins},
         run::{Effort, Ran, Runner},
-        state::Shard,
+        state::{Shard, State},
     },
     shared::{Context, Shared},
 };
@@ -77,7 +77,15 @@ impl Overlays {
         })
     }
 
-    pub fn frontier(&self, shard: &Shard) -> Result<Reply, Refusal> {
+    pub async fn frontier(&self, shard: &Shard) -> Result<Reply, Refusal> {
+        // Otherwise the pin that follows would be refused.
+        let ordered = {
+            let history = &shard.state.lock().history;
+            history.within_after(self.shared.clock.ordered(), history.settled().version)
+        };
+        if let Some(version) = ordered {
+            self.health.within_deadline(self.joint_snapshots.await_effect(shard, version)).await??;
+        }
         Ok(Reply::Frontier(shard.serve(self.host.now(), |state| state.history.frontier())?))
     }
 
@@ -90,9 +98,15 @@ impl Overlays {
         claim: Claim,
         reads: Reads,
     ) -> Result<Reply, Refusal> {
-        let Some(base) = shard.serve(self.host.now(), |state| state.history.cut(cut))? else {
-            return Ok(Reply::Cut(false));
-        };
+        // Another of its shards may show a write that came after this moment, so this one must lack none within it.
+        let ordered = self.shared.clock.ordered();
+        let awaits_prepare = shard.awaits_stamp_within(ordered);
+        let base = shard.serve(self.host.now(), |State { history, .. }| {
+            let base = history.cut(cut)?;
+            let is_behind = awaits_prepare || history.within_after(ordered, base.version).is_some();
+            (!is_behind).then_some(base)
+        })?;
+        let Some(base) = base else { return Ok(Reply::Cut(false)) };
         let basis = Basis::Ticket(self.prover.ticket(&base, reads));
         self.pins.insert(token, self.pins.make(shard, base, basis, Some(claim)));
         Ok(Reply::Cut(true))
@@ -131,7 +145,7 @@ impl Overlays {
             (matches!(footing, Footing::Tip | Footing::Newest), shard.row_locks_of(part));
         let mut arrival = Arrival { newest: shard.state.lock().history.newest(), durable: None };
         if is_new && !needs_tip && reveal.when_settled {
-            let durable = shard.newest_durable(self.host.now())?;
+            let durable = shard.readable(self.host.now(), self.shared.clock.ordered())?;
             arrival.durable = Some((durable.version, self.prover.ticket(&durable, part.terms.reads).gate));
         }
         let (mut runs, mut newer, mut has_moved) = (0..MOST_RUNS, None, false);

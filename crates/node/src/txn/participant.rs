@@ -229,6 +229,9 @@ impl Participant {
         if self.decisions.is_sealed(order.txn.term) {
             return caller.respond(Response { result: Ok(Reply::Sealed(order.txn.term)), heat: None });
         }
+        if held.lock.as_ref().is_some_and(|lock| !lock.accept_stamp(order.stamp)) {
+            return caller.refuse(Cause::LockBusy.into());
+        }
         let this = self.clone();
         self.host.begin_for(Work::Payments, async move {
             match this.append(held, order, longer_deadline).await {

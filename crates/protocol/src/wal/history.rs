@@ -237,6 +237,18 @@ impl<S: Clone> History<S> {
         within.map_or(&self.settled, |version| &version.tip).current()
     }
 
+    /// The last version at or before `moment`, if that is later than `version`.
+    pub fn within_after(&self, moment: Timestamp, version: Version) -> Option<Tip<S>> {
+        let later = self.unsettled.partition_point(|it| it.tip.version <= version);
+        let within = self.unsettled.range(later..).take_while(|it| it.tip.stamp <= moment);
+        within.last().map(|it| it.tip.current())
+    }
+
+    /// `version`, or a later one if that lacks some of `moment`.
+    pub fn taking_in(&self, moment: Timestamp, version: Tip<S>) -> Tip<S> {
+        self.within_after(moment, version.version).unwrap_or(version)
+    }
+
     pub fn frontier(&self) -> Frontier {
         let newest = self.newest_durable().version;
         let prepares =

@@ -34,6 +34,7 @@ use super::{
     entry::{Batch, Contents, Entry, LogObject, Parcel},
     fence::{self, Checks, Standing},
     gate::{Durability, Fate, Gate, Positions},
+    pause::{Ended, Pauses},
     read_lease::{ReadLease, Validity},
 };
 use crate::{
@@ -171,6 +172,7 @@ struct State {
     terms: VecDeque<Named>,
     pacer: Pacer,
     checks: Checks,
+    pauses: Pauses,
     /// Whether a position has been sent with a copy, as all later ones then are.
     has_sent_a_copy: bool,
     /// The first such position, until its mark is stored. Only its copy shows as much, so that must not be deleted.
@@ -307,6 +309,7 @@ pub struct Log {
     first_batch: SetOnce<Gate>,
     work: Notify,
     grew: Notify,
+    resumed: Notify,
     ended: SetOnce<&'static str>,
 }
 
@@ -340,6 +343,7 @@ impl Log {
             first_batch: SetOnce::new(),
             work: Notify::new(),
             grew: Notify::new(),
+            resumed: Notify::new(),
             ended: SetOnce::new(),
         });
         host.duty(log.clone().write());
@@ -419,6 +423,30 @@ impl Log {
         let mut state = self.state.lock();
         if state.pacer.hurry() | state.checks.hurry() {
             self.work.notify_one();
+        }
+    }
+
+    /// No entry that is appended from now on becomes durable until this [pause](super::pause) ends, or lapses after `longest`.
+    pub fn pause(&self, id: u64, longest: Duration) {
+        self.state.lock().pauses.begin(id, self.host.now() + longest);
+    }
+
+    /// `None` if the pause has lapsed. The gate opens once we know that no successor has shown what it kept back.
+    pub fn resume(&self, id: u64) -> Option<Gate> {
+        let ended = self.state.lock().pauses.end(id);
+        self.resumed.notify_waiters();
+        match ended {
+            Ended::Idle => Some(Gate::decided(Durability::Durable)),
+            Ended::KeptBack => Some(self.confirm_present()),
+            Ended::Lapsed => None,
+        }
+    }
+
+    async fn outlast_pauses(&self, position: Position) {
+        loop {
+            let (resumed, now) = (self.resumed.notified(), self.host.now());
+            let Some(until) = self.state.lock().pauses.keep_until(position, now) else { return };
+            self.host.timeout(until - now, resumed).await;
         }
     }
 
@@ -680,6 +708,9 @@ impl Log {
         let (carries, carried) = state.choose_carried(bytes, &self.bucket, now);
         (state.next, state.unstored) = (position.next(), state.unstored.with(position));
         state.exposed = state.exposed.with(position);
+        if !entries.is_empty() {
+            state.pauses.note_entries_sent(position);
+        }
         // The first two batches to name a term must be two objects.
         let (may_be_carried, body) =
             (new_terms.is_empty() && !follows_at_once, Arc::<OnceLock<_>>::default());
@@ -760,7 +791,9 @@ impl Log {
         if object == Object::Position {
             self.shows_copies.wait().await;
         }
-        match self.bucket.create(&key, body).await {
+        let created = self.bucket.create(&key, body).await;
+        self.outlast_pauses(position).await;
+        match created {
             Created::Ours => self.stored(position, object),
             // This is the fence. Nothing that needs this position is ever marked durable, so no client hears of it.
             Created::Taken(_) => self.end("a successor sealed our log"),

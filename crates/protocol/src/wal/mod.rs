@@ -35,6 +35,7 @@ mod gate;
 mod history;
 mod holdings;
 mod log;
+mod pause;
 pub(crate) mod read_lease;
 pub(crate) mod rolls;
 pub(crate) mod segment;

@@ -46,6 +46,7 @@ mod merging;
 mod moments;
 mod notifications;
 mod observers;
+mod ordering;
 mod owners;
 mod packs;
 mod panics;
@@ -451,6 +452,12 @@ pub static STORIES: &[Story] = &stories![
     moments::the_past_waits_as_seldom_as_it_can in moments::prepare_to_count,
     moments::a_clock_is_a_year_ahead in moments::prepare,
     moments::a_moment_expires_under_its_reader in moments::prepare_expiry,
+    ordering::a_slow_log_lags_behind_a_moment in moments::prepare,
+    ordering::a_joint_snapshot_spans_a_moment in moments::prepare,
+    ordering::a_slow_clock_hears_of_a_moment_late in moments::prepare,
+    ordering::a_pause_lapses_before_all_have_heard in moments::prepare,
+    ordering::a_prepare_arrives_after_its_moment in moments::prepare,
+    ordering::a_prepare_arrives_after_a_read_has_gone_on in moments::prepare,
     lineages::names_are_copied_and_restored_at_random in lineages::prepare,
     lives::storm_of_lives in lives::prepare,
     listings::a_deposed_owner_is_asked_about_a_dropped_database in trio,

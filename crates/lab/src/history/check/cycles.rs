@@ -4,7 +4,11 @@
 //! graph also has a chain of moments, one for each transaction's end. A transaction leads to the
 //! moment when it ended, and follows the last moment before it began: three edges each.
 
-use std::collections::{VecDeque, hash_map::Entry};
+use std::{
+    collections::{VecDeque, hash_map::Entry},
+    ops::Range,
+    time::Duration,
+};
 
 use host::{Map, Set};
 use petgraph::{
@@ -14,7 +18,7 @@ use petgraph::{
 };
 
 use super::{Anomaly, Checker, EXAMPLES, reads::Observation};
-use crate::history::{Outcome, Row};
+use crate::history::{Now, Outcome, Row};
 
 /// Why an edge's source must come before its target.
 #[derive(Clone, Copy, PartialEq)]
@@ -32,8 +36,12 @@ enum Reason {
 type Graph = DiGraph<(), Reason>;
 
 impl Checker<'_> {
-    pub(super) fn check_cycles(&mut self, observations: &[Observation]) {
-        let graph = self.dependencies(observations);
+    pub(super) fn check_cycles(&mut self, observations: &[Observation], nows: &[Now]) {
+        // That has been reported, and would only show again here.
+        let nows = if self.findings.anomalies.contains_key(&Anomaly::WrongNow) { &[] } else { nows };
+        let asked = Map::from_iter(nows.iter().map(|now| (now.moment, now.asked.clone())));
+        let times_of_now = |index| asked.get(&self.as_of(index)?).cloned();
+        let graph = self.dependencies(observations, times_of_now);
         let mut tangles = kosaraju_scc(&graph);
         tangles.retain(|tangle| tangle.len() > 1);
         tangles.sort_by_cached_key(|tangle| tangle.iter().min().copied());
@@ -44,7 +52,14 @@ impl Checker<'_> {
         }
     }
 
-    fn dependencies(&self, observations: &[Observation]) -> Graph {
+    /// `times_of_now` says when `now()` was asked for the moment that a transaction read, if it was.
+    fn dependencies(
+        &self,
+        observations: &[Observation],
+        times_of_now: impl Fn(usize) -> Option<Range<Duration>>,
+    ) -> Graph {
+        let own_times = |index: usize| self.transactions[index].start..self.transactions[index].end;
+        let times = |index| times_of_now(index).unwrap_or_else(|| own_times(index));
         let mut graph = Graph::default();
         self.transactions.iter().for_each(|_| _ = graph.add_node(()));
         let mut order = |earlier: usize, later: usize, reason| {
@@ -62,8 +77,9 @@ impl Checker<'_> {
             if let Some(last) = lengths.start().checked_sub(1) {
                 order(versions[last].writer, reader, Reason::Seen(row));
             }
-            // A read of the past may miss any write, but what it saw has happened.
-            if let Some(next) = versions.get(*lengths.end()).filter(|_| self.as_of(reader).is_none()) {
+            // A read of any other moment may miss any write, but what it saw has happened.
+            let is_in_order = self.as_of(reader).is_none() || times_of_now(reader).is_some();
+            if is_in_order && let Some(next) = versions.get(*lengths.end()) {
                 order(reader, next.writer, Reason::Unseen(row));
             }
         }
@@ -73,7 +89,7 @@ impl Checker<'_> {
             .filter(|(index, transaction)| {
                 transaction.outcome != Outcome::Unknown || !self.took_effect(*index)
             })
-            .map(|(index, transaction)| (transaction.end, index))
+            .map(|(index, _)| (times(index).end, index))
             .collect();
         ended.sort_unstable();
         let moment = |rank: usize| NodeIndex::new(self.transactions.len() + rank);
@@ -84,8 +100,9 @@ impl Checker<'_> {
                 graph.add_edge(moment(rank - 1), moment(rank), Reason::Later);
             }
         }
-        for (index, transaction) in self.transactions.iter().enumerate() {
-            if let Some(rank) = ended.partition_point(|(end, _)| *end < transaction.start).checked_sub(1) {
+        for index in 0..self.transactions.len() {
+            let start = times(index).start;
+            if let Some(rank) = ended.partition_point(|(end, _)| *end < start).checked_sub(1) {
                 graph.add_edge(moment(rank), NodeIndex::new(index), Reason::Later);
             }
         }

@@ -4,10 +4,10 @@
 //!    there or all absent, as its client was told.
 //! 2. [`reads`]: each answer must be true of one of those versions. Errors and "0 rows" are answers
 //!    too, and so is whatever a transaction read before it failed or rolled back.
-//! 3. [`cycles`]: versions, answers and real time order the transactions. If these orders form no
-//!    cycle, then one total order fits them all: the history is strictly serializable.
-//! 4. [`moments`]: reads of the past are outside that order. One timestamp for each transaction must
-//!    explain them all.
+//! 3. [`moments`]: one timestamp for each transaction must explain all reads of the past.
+//! 4. [`cycles`]: versions, answers and real time order the transactions. If these orders form no
+//!    cycle, then one total order fits them all: the history is strictly serializable. That includes
+//!    reads of fleet tables, and of a moment that `now()` gave, which count as made during that query.
 //!
 //! The method is that of Adya's dependency graphs, with the traceable lists of Kingsbury and
 //! Alvaro's Elle.
@@ -133,8 +133,8 @@ pub fn check(history: &History) -> Findings {
     checker.check_outcomes();
     checker.check_writes(&history.read_back);
     let observations = checker.check_reads();
-    checker.check_cycles(&observations);
     checker.check_moments(&observations, &history.past.nows);
+    checker.check_cycles(&observations, &history.past.nows);
     checker.check_copies();
     checker.check_outages(&history.transactions, &history.excused);
     checker.findings

@@ -1,11 +1,12 @@
 //! Clients that ask for `now()`, and read as of it: at once, and again much later through other nodes.
+//! They also read fleet tables.
 
 use std::{ops::Range, time::Duration};
 
 use anyhow::{Context, anyhow};
 use futures::future::join_all;
 
-use super::{RETRY_PAUSE, Session, Workload};
+use super::{RETRY_PAUSE, Session, Workload, sql};
 use crate::{
     client::{Failure, Statement},
     history::{Moment, Now, Outcome, Reading},
@@ -47,6 +48,9 @@ impl Workload {
                 .await
                 .map_err(|it| anyhow!("setting the retention: {it}"))?;
         }
+        if hindsight.readers > 0 {
+            self.errand(sql::fleet_tables()).await.map_err(|it| anyhow!("defining fleet tables: {it}"))?;
+        }
         let first_given = self.now();
         let answers = self.errand(vec![Statement::new("SELECT now()")]).await?;
         let first = answers[0].rows[0].text(0).and_then(Moment::parse).context("now() is not a time")?;
@@ -85,6 +89,9 @@ impl Workload {
             let fresh = now.as_ref().map(|(moment, _)| *moment).filter(|moment| *moment >= outlook.first);
             nows.extend(now);
             self.read_as_of(&mut session, fresh.unwrap_or_else(|| self.any_moment(outlook)), outlook).await;
+            if self.pick(4) == 0 && !session.is_broken() {
+                self.read_fleet(&mut session, outlook).await;
+            }
             if session.is_broken() || !self.rest(self.0.host.jitter(self.0.shape.pause)).await {
                 break;
             }
@@ -113,6 +120,23 @@ impl Workload {
         session.roll_back().await;
     }
 
+    async fn read_fleet(&self, session: &mut Session, outlook: Outlook) {
+        if session.command("RESET bucketbound.as_of").await.is_err() {
+            return;
+        }
+        let (plan, began) = (self.0.planner.lock().retrospect(), self.true_time(outlook));
+        session.reads_fleet = true;
+        let mut transaction = session.attempt(&plan).await;
+        session.reads_fleet = false;
+        self.excuse_range(&mut transaction.outcome, began, outlook);
+        self.0.past.lock().readings.push(Reading { as_of: None, transaction, copy: None });
+        session.roll_back().await;
+    }
+
+    fn true_time(&self, outlook: Outlook) -> Moment {
+        outlook.first.plus(self.now() - outlook.first_given)
+    }
+
     /// Mostly one that has been read, since it must read the same again. Otherwise one that nobody has
     /// fixed: a little after a recent one, where writes may still be under way.
     pub(super) fn any_moment(&self, outlook: Outlook) -> Moment {
@@ -127,8 +151,7 @@ impl Workload {
     /// Any moment may be in the future of a node that is cut off from the one that gave it.
     pub(super) fn excuse_range(&self, outcome: &mut Outcome, moment: Moment, outlook: Outlook) {
         let Outcome::Unexpected(error) = outcome else { return };
-        let true_time = outlook.first.plus(self.now() - outlook.first_given);
-        let may_have_expired = moment.plus(outlook.retention) < true_time.plus(SKEW);
+        let may_have_expired = moment.plus(outlook.retention) < self.true_time(outlook).plus(SKEW);
         if error.starts_with(OUT_OF_RANGE) && (error.contains("future") || may_have_expired) {
             self.0.past.lock().out_of_range += 1;
             *outcome = Outcome::Refused;

@@ -17,6 +17,8 @@ pub struct Session {
     workload: Workload,
     node: usize,
     connection: Connection<Box<dyn Stream>>,
+    /// Whether a transaction's first read, and some of its others, go through fleet tables.
+    pub(super) reads_fleet: bool,
 }
 
 /// A transaction under way.
@@ -29,7 +31,7 @@ struct Attempt {
 
 impl Session {
     pub(super) fn new(workload: Workload, node: usize, connection: Connection<Box<dyn Stream>>) -> Self {
-        Self { workload, node, connection }
+        Self { workload, node, connection, reads_fleet: false }
     }
 
     pub fn is_broken(&self) -> bool {
@@ -134,6 +136,9 @@ impl Session {
             let number = attempt.steps.len();
             attempt.steps.push(Step { action, answer: Answer::Silence });
             match (action, actions.peek().copied(), self.workload.home_of_join()) {
+                (Action::Read(row), ..) if self.reads_fleet && (number == 0 || self.workload.pick(3) == 0) => {
+                    statements.push(sql::read_from_fleet(row));
+                }
                 (Action::Read(read), Some(next @ Action::Append(row)), Some(_))
                     if read.table == Table::Lists =>
                 {

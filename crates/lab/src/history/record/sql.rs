@@ -70,6 +70,22 @@ pub fn read_from(home: u32, row: Row) -> Statement {
     Statement::new(sql).with(row.key as i64)
 }
 
+pub fn fleet_tables() -> Vec<Statement> {
+    let tables = [
+        "lists (database name, id bigint, items text)",
+        "payments (database name, id bigint, written_by bigint)",
+        "accounts (database name, id bigint, written_by bigint, version bigint, cents bigint)",
+    ];
+    let define =
+        |table| format!("CREATE FOREIGN TABLE IF NOT EXISTS {table} SERVER fleet OPTIONS (databases 'd*')");
+    tables.map(|table| Statement::new(define(table))).into()
+}
+
+pub fn read_from_fleet(row: Row) -> Statement {
+    let (rows, name) = (select("public", row.table), database_name(row.database));
+    Statement::new(format!("{rows} WHERE database = '{name}' AND id = $1")).with(row.key as i64)
+}
+
 /// An append that also reads a list of another database, and answers as that read would.
 pub fn append_and_read(appended: Row, write: WriteId, read: Row) -> Statement {
     let mut append = statements(Action::Append(appended), write).remove(0);
