@@ -217,7 +217,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | Area | Entry | Status |
 |---|---|---|
 | committing | [A claim through a join conflicted, and other claims stored wrong bills](bug-a-claim-through-a-join-conflicts.md) | open |
-| committing | [A moment and the present order two writes differently](bug-a-moment-and-the-present-order-writes-differently.md) | open |
 | committing | [A payment was refused for 20 s beside large transactions](bug-a-payment-kept-depending-on-aborted-ones.md) | open |
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
 | committing | [An id was out of order after a takeover](bug-an-id-was-out-of-order-after-a-takeover.md) | open |
@@ -241,7 +240,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
 | sessions | [A vanished client kept its locks for a quarter of an hour](bug-a-vanished-client-kept-its-locks.md) | open |
 | sessions | [An advisory key cannot be taken in both ways](bug-an-advisory-key-is-taken-in-two-ways.md) | open |
-| sessions | [Debezium's incremental snapshot skipped a busy table](bug-debezium-skipped-a-busy-table.md) | open |
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
 | testing | [Finds of the last check that were not traced](bug-untraced-finds-of-the-last-check.md) | open |
@@ -262,6 +260,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [Losing one of a log's last batches, or a term's last decision, halved a payment with no error](bug-a-lost-last-object-halved-a-payment.md) | fixed |
 | committing | [A lost lock was taken again out of order](bug-a-lost-lock-was-taken-out-of-order.md) | fixed |
 | committing | [Four coincidences let one lost object halve a payment](bug-a-lost-object-still-halved-a-payment.md) | fixed |
+| committing | [A moment and the present ordered two writes differently](bug-a-moment-and-the-present-order-writes-differently.md) | fixed |
 | committing | [A move to a newer snapshot handed out a job without its lock](bug-a-move-handed-out-a-job-without-its-lock.md) | fixed |
 | committing | [A payment backed off just as a stall of the bucket ended](bug-a-payment-backed-off-after-a-stall.md) | fixed |
 | committing | [A log's recovery kept a commit without saying that its decision was stored](bug-a-recovered-log-did-not-speak-of-its-decisions.md) | fixed |
@@ -586,6 +585,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [COPY passed over a header without reading it](bug-copy-passed-over-a-header-unread.md) | fixed |
 | sessions | [`currval` was stale after a failed COMMIT](bug-currval-was-stale-after-a-failed-commit.md) | fixed |
 | sessions | [One merchant's cursors filled the cache's disk](bug-cursors-filled-the-cache-disk.md) | fixed |
+| sessions | [Debezium's incremental snapshot skipped a busy table](bug-debezium-skipped-a-busy-table.md) | fixed |
 | sessions | [Debezium's incremental snapshot ends at a failover](bug-debeziums-snapshot-ends-at-a-failover.md) | fixed |
 | sessions | [Deferred triggers warned nobody](bug-deferred-triggers-warned-nobody.md) | fixed |
 | sessions | [An error followed ParseComplete and BindComplete](bug-error-followed-bind-complete.md) | fixed |

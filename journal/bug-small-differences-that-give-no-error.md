@@ -31,6 +31,8 @@ These were worked out on paper, and none was built.
 | Space numbered names evenly | It helps only names such as `m00042`, and would change every oid that a pool has kept, when the upgrade is finished |
 | Refuse an oid that lies in two databases' ranges | Each lookup would list all databases, and one merchant in twenty would have its driver's lookups of types refused for good |
 | Refuse an oid that this connection was not given | Pools keep types across connections. And the connection may have been given the other's |
-| Have `CREATE DATABASE` draw its range from a table of the cluster | It would work. But sessions work out a range from the name alone, so each node needs a copy of that table, and each creation, copy and restore must write it |
+| Have `CREATE DATABASE` draw its range from a table of the cluster | It would work. But sessions work out a range from the name alone, so each node needs a copy of that table, and each creation, copy and restore must write it. And a million databases would have only 145 ids each, so ranges would have to be handed out in pieces |
+| Refuse a trusted oid only if another database has an object of that very number and kind | It still lists all databases for each lookup. With 35 types each among 40,000 merchants, about one type in a hundred could never be looked up |
+| Trust only the exact texts of known drivers' lookups | It mends the first case, fails drivers that are not on the list, and leaves the second |
 
 That reading also listed rare regular expressions, but [those had been mended](bug-differences-were-listed-and-not-refused.md). We sent 386,000 more random patterns with nested groups to both servers. Each got PostgreSQL's answer or, for about half, 0A000.

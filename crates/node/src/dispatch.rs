@@ -100,7 +100,9 @@ impl Handler for Incarnation {
                 self.shared.clock.now();
                 Box::pin(std::future::ready(plain(Ok(Reply::Done))))
             }
-            Request::Order(step) => Box::pin(async move { plain(self.timekeeper.orderer.answer(step).await) }),
+            Request::Order(step) => {
+                Box::pin(async move { plain(self.timekeeper.orderer.answer(step).await) })
+            }
             Request::Moment => Box::pin(async move {
                 // The present of a standby may hold half of a payment.
                 if let Err(cause) = self.shared.expect_primary() {
@@ -422,7 +424,9 @@ impl Incarnation {
             Task::Insist(bid) => {
                 Box::pin(self.health.unless_canceled(cancel, self.participant.insist(&shard, bid))).await
             }
-            Task::Frontier => Box::pin(self.health.unless_canceled(cancel, self.overlays.frontier(&shard))).await,
+            Task::Frontier => {
+                Box::pin(self.health.unless_canceled(cancel, self.overlays.frontier(&shard))).await
+            }
             Task::Pin { pin, cut, claim, reads } => self.overlays.pin(&shard, pin, cut, claim, reads),
             Task::Open | Task::OpenToDrop => Ok(Reply::Done),
             Task::Run(..) | Task::Coordinate(..) => unreachable!("it is served elsewhere"),

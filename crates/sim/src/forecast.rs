@@ -78,6 +78,9 @@ pub struct Forecast {
     /// Have every write read a table of rates in a shared database, which changes once in so many seconds
     #[arg(long, value_name = "SECONDS")]
     shared_rates: Option<std::num::NonZeroU64>,
+    /// Keep summing all merchants through a fleet table, with this pause between two sums
+    #[arg(long)]
+    sum_after_millis: Option<u64>,
     #[command(flatten)]
     drill: Drill,
     #[command(flatten)]
@@ -262,9 +265,10 @@ impl Forecast {
             }
             Ok(())
         };
-        let (load, before, after, (), changes) =
-            futures::join!(load, totals_at(from), totals_at(from + time), restart, changes);
-        load.and(changes)?;
+        let sums = clients.keep_summing(self.sum_after_millis.map(millis), from + time);
+        let (load, before, after, (), changes, sums) =
+            futures::join!(load, totals_at(from), totals_at(from + time), restart, changes, sums);
+        load.and(changes).and(sums)?;
         merchants().try_for_each_concurrent(20 * self.nodes, |merchant| clients.audit(merchant)).await?;
 
         let (mut waits, mut requests) = (waits.take(), after.0);
@@ -446,6 +450,21 @@ impl<'a> Clients<'a> {
         legs.iter().for_each(|&(merchant, cents)| self.cents.borrow_mut()[merchant].0 += cents);
         note(&Vec::from_iter(legs.iter().map(|leg| leg.0)));
         Ok(Some(legs.len()))
+    }
+
+    /// A write adds 7 cents, and a whole payment adds none.
+    async fn keep_summing(&self, pause: Option<Duration>, until: Instant) -> Result<(), String> {
+        let Some(pause) = pause else { return Ok(()) };
+        self.send("CREATE FOREIGN TABLE books (cents bigint) SERVER fleet OPTIONS (databases 'm*')", &[])
+            .await?;
+        while self.cluster.world.now() < until {
+            let sum = self.send("SELECT sum(cents) FROM books", &[]).await?[0].rows[0].integer(0);
+            if sum.is_none_or(|sum| sum % 7 != 0) {
+                return Err(format!("all merchants together had {sum:?}"));
+            }
+            self.cluster.sleep(pause).await;
+        }
+        Ok(())
     }
 
     async fn audit(&self, merchant: usize) -> Result<(), String> {

@@ -37,7 +37,7 @@ struct Args {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Times the month-end mix in fair weather, and prices its requests
-    Forecast(Forecast),
+    Forecast(Box<Forecast>),
     /// Restarts every node under the month-end mix, on a narrow bucket, and shows where the time goes
     Restart(Restart),
 }

@@ -17,6 +17,14 @@ fn a_busy_database_does_not_wait_for_the_slowest_put() {
 }
 
 #[test]
+fn a_repeated_sum_adds_under_a_tenth_to_each_p99() {
+    let p99s = |flags| forecast(&format!("--rate 5000 --seconds 8{flags}"), 150, 170).waits(0.99);
+    let (alone, beside) = (p99s(""), p99s(" --sum-after-millis 700"));
+    let is_close = |kind: usize| beside[kind] <= alone[kind].mul_f64(1.1);
+    assert!((0..3).all(is_close), "{alone:?} became {beside:?}");
+}
+
+#[test]
 fn payments_are_prompt_on_a_bucket_like_s3() {
     forecast("--rate 5000 --seconds 5 --latency s3", 200, 230);
 }

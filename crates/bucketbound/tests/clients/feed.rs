@@ -151,6 +151,16 @@ async fn applications_such_as_debezium_copy_follow_and_resume() {
 }
 
 #[tokio::test]
+async fn debeziums_closing_watermark_commits_beside_a_rival_as_on_postgres() {
+    prints_the_same(|server| {
+        let mut psql = psql(server, "shop");
+        psql.args(["--set=ON_ERROR_STOP=1", "--file"]).arg(application("debezium/watermark.sql"));
+        psql
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_poll_gets_a_copy_that_is_larger_than_its_usual_batch() {
     let both = Both::start().await;
     for sql in [

@@ -3,7 +3,7 @@
 //! It commits a row that opens a window. Then it reads a chunk of a table and closes the window, in one transaction that it does
 //! not retry. The feed between the two puts right the rows that have changed, so the chunk need not hold at the commit.
 //! The reads and the closing statement are therefore two transactions. That is safe only if the reads have locked nothing, and
-//! nothing else goes with that statement.
+//! nothing else goes with that statement. PostgreSQL allows as much at READ COMMITTED, so one that asks to be serializable is spared.
 //!
 //! After any error it skips the rest of the table. So its requests [wait out](Backend::set_patient) a failure, and a watermark
 //! whose commit is in doubt is sent again, in a way that cannot store it twice.
@@ -129,6 +129,7 @@ impl<B: Backend> Session<'_, B> {
                 .or_else(|| withdrawn(write))
                 .is_some_and(|it| blake3::hash(it) == open)
             && is_first
+            && self.block.modes.isolation != Some("serializable")
         {
             self.block.has_closed_window = self.block.interactive.take_if(|it| !it.holds_locks()).is_some();
         } else {

@@ -158,7 +158,8 @@ impl Timekeeper {
         let after = self.members.roster();
         let mut writers =
             after.live.iter().filter(|(_, it)| !it.is_on_standby).map(|(node, _)| node).chain(&after.gone);
-        let had_everyone = writers.all(|node| nodes.binary_search(node).is_ok() || before.gone.contains(node));
+        let had_everyone =
+            writers.all(|node| nodes.binary_search(node).is_ok() || before.gone.contains(node));
         moment?.ok()?.filter(|_| had_everyone)
     }
 
@@ -243,7 +244,8 @@ impl Timekeeper {
 
     /// Those that a wave passes over, and the others, each in order.
     fn whom_to_ask(&self, roster: &Roster) -> (Vec<IncarnationId>, Vec<IncarnationId>) {
-        let is_passed_over = |node: &IncarnationId| roster.live[node].is_on_standby && !self.peers.is_answering(*node);
+        let is_passed_over =
+            |node: &IncarnationId| roster.live[node].is_on_standby && !self.peers.is_answering(*node);
         roster.live.keys().partition(|node| is_passed_over(node))
     }
 

@@ -562,7 +562,8 @@ impl Backend for Client {
 
     async fn agree_on_time(&mut self, cancel: &Cancel) -> Result<Option<i64>, SqlError> {
         let incarnation = self.node.current();
-        let agreed = incarnation.health.unless_canceled(cancel, incarnation.timekeeper.agree_in_order()).await;
+        let agreed =
+            incarnation.health.unless_canceled(cancel, incarnation.timekeeper.agree_in_order()).await;
         agreed.map(|now| Some(now.micros())).map_err(as_error(cancel))
     }
 

@@ -101,7 +101,9 @@ impl LocalTransactions {
         } else {
             let mut tip = match part.terms.reads {
                 // Asking the sequencer would save it little, since it has to wait for its confirmation anyway.
-                Reads::Confirmed => shard.readable_until_left(self.host.now(), self.shared.clock.ordered())?,
+                Reads::Confirmed => {
+                    shard.readable_until_left(self.host.now(), self.shared.clock.ordered())?
+                }
                 Reads::Leased => Box::pin(self.joint_snapshots.version_in_effect(shard)).await?,
             };
             let (mut is_newest, mut passing) = (false, None);

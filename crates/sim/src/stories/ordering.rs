@@ -3,6 +3,7 @@
 
 use std::{
     cell::{Cell, RefCell},
+    ops::Range,
     time::Duration,
 };
 
@@ -45,7 +46,8 @@ impl<'a> Counters<'a> {
             database.map(|it| format!("{}.counter", database_name(it))).ok_or(Halt::Astray)
         };
         let (sightings, moments, is_over) = Default::default();
-        let counters = Self { cluster, tables: [table(0)?, table(1)?, table(2)?], sightings, moments, is_over };
+        let counters =
+            Self { cluster, tables: [table(0)?, table(1)?, table(2)?], sightings, moments, is_over };
         for (node, table) in counters.tables.iter().enumerate() {
             let create = format!("CREATE TABLE {table} AS SELECT 0 AS n, {node} AS node");
             counters.ask(node, &create).await.ok_or(Halt::Astray)?;
@@ -100,7 +102,8 @@ impl<'a> Counters<'a> {
     async fn read_jointly(&self, node: usize) -> Option<()> {
         let by = self.read(0) + &self.read(1);
         let both = self.ask(node, &by).await?;
-        let sighting = |first: usize| Sighting { first, seen: both[first], found: both[1 - first], by: by.clone() };
+        let sighting =
+            |first: usize| Sighting { first, seen: both[first], found: both[1 - first], by: by.clone() };
         self.sightings.borrow_mut().extend([0, 1].map(sighting));
         Some(())
     }
@@ -128,8 +131,12 @@ impl<'a> Counters<'a> {
         join!(end, readers, clients);
         for moment in self.moments.borrow().iter() {
             let contradicts = |it: &&Sighting| it.seen > moment[it.first] && it.found < moment[1 - it.first];
-            if let Some(Sighting { first, seen, found, by }) = self.sightings.borrow().iter().find(contradicts) {
-                return Err(Halt::Wrong(format!("a moment held {moment:?}, but counter {first} was {seen} before {by} found {found}")));
+            if let Some(Sighting { first, seen, found, by }) =
+                self.sightings.borrow().iter().find(contradicts)
+            {
+                return Err(Halt::Wrong(format!(
+                    "a moment held {moment:?}, but counter {first} was {seen} before {by} found {found}"
+                )));
             }
         }
         Ok(())
@@ -141,11 +148,16 @@ impl<'a> Counters<'a> {
         is_read.then_some(()).ok_or_else(|| Halt::Wrong("no moment could be read for 30 s".into()))
     }
 
-    async fn keep_stalling_the_log_of(&self, node: usize) {
+    async fn keep_counting(&self, which: usize, clients: usize) {
+        let count = async || self.ask(which, &self.count(which)).await.map(drop);
+        join_all((0..clients).map(|_| self.repeat(&count))).await;
+    }
+
+    async fn keep_stalling_the_log_of(&self, node: usize, at_least: Duration) {
         let cluster = self.cluster;
         self.repeat(async || {
             let _stall = cluster.traps.stall(Point::before(Verb::Create, "/log/").by(node));
-            cluster.sleep(cluster.dice.any_scale(millis(50), millis(400))).await;
+            cluster.sleep(cluster.dice.any_scale(at_least, millis(500))).await;
             None
         })
         .await;
@@ -157,8 +169,8 @@ pub async fn a_slow_log_lags_behind_a_moment(cluster: &Cluster) -> Step {
     let it = Counters::create(cluster).await?;
     let clients = async {
         join!(
-            it.keep_stalling_the_log_of(0),
-            it.repeat(async || it.ask(0, &it.count(0)).await.map(drop)),
+            it.keep_stalling_the_log_of(0, millis(50)),
+            it.keep_counting(0, 1),
             join_all([(); 4].map(|()| it.repeat(async || it.write_and_read(1).await))),
         )
     };
@@ -168,18 +180,13 @@ pub async fn a_slow_log_lags_behind_a_moment(cluster: &Cluster) -> Step {
 /// The snapshot has begun on one database before its owner is told the moment, and is slow to reach the other.
 pub async fn a_joint_snapshot_spans_a_moment(cluster: &Cluster) -> Step {
     let it = Counters::create(cluster).await?;
-    cluster.wires.set_link_lag(0, 1, cluster.dice.any_scale(millis(5), millis(100)));
+    cluster.wires.set_link_lag(0, 1, millis(60) + cluster.dice.up_to(millis(80)));
     let clients = async {
         join!(
-            it.keep_stalling_the_log_of(0),
-            join_all([0, 1].map(|which| {
-                let it = &it;
-                it.repeat(async move || it.ask(which, &it.count(which)).await.map(drop))
-            })),
-            join_all([0, 0, 1, 1].map(|node| {
-                let it = &it;
-                it.repeat(async move || it.read_jointly(node).await)
-            })),
+            it.keep_stalling_the_log_of(0, millis(300)),
+            it.keep_counting(0, 1),
+            it.keep_counting(1, 8),
+            join_all([(); 16].map(|()| it.repeat(async || it.read_jointly(1).await))),
         )
     };
     it.watch(TELLER, clients).await
@@ -206,29 +213,39 @@ async fn tell_late(cluster: &Cluster, lag: Duration) -> Step {
     it.expect_a_moment().await
 }
 
-/// A payment is stamped within the moment, and its prepare is on a slow link when a read comes.
+/// A payment is stamped within the moment, and its prepare is on its way when a read comes.
 pub async fn a_prepare_arrives_after_its_moment(cluster: &Cluster) -> Step {
-    delay_prepares(cluster, cluster.dice.any_scale(millis(50), millis(150))).await
+    delay_prepares(cluster, millis(100)..millis(200)).await
 }
 
 /// The same, for longer than the read waits.
 pub async fn a_prepare_arrives_after_a_read_has_gone_on(cluster: &Cluster) -> Step {
-    delay_prepares(cluster, millis(280) + cluster.dice.up_to(millis(150))).await
+    delay_prepares(cluster, millis(300)..millis(450)).await
 }
 
-async fn delay_prepares(cluster: &Cluster, lag: Duration) -> Step {
+async fn delay_prepares(cluster: &Cluster, by: Range<Duration>) -> Step {
+    const LAG: Duration = millis(20);
     let it = Counters::create(cluster).await?;
     let payment = it.count(TELLER) + &it.count(0);
-    cluster.wires.set_link_lag(0, TELLER, lag);
+    let pay = async || {
+        cluster.wires.set_link_lag(0, TELLER, LAG);
+        // The lock has been asked for by then, and its answer is on its way back.
+        let delay = async {
+            cluster.sleep(LAG * 3 / 2).await;
+            cluster.wires.set_link_lag(0, TELLER, by.start + cluster.dice.up_to(by.end - by.start));
+            cluster.sleep(LAG).await;
+            cluster.wires.set_link_lag(0, TELLER, LAG);
+        };
+        join!(it.ask(TELLER, &payment), delay).0.map(drop)
+    };
     let clients = async {
         join!(
-            it.repeat(async || it.ask(TELLER, &payment).await.map(drop)),
+            it.repeat(pay),
             // So that its owner coordinates.
-            it.repeat(async || it.ask(TELLER, &it.count(TELLER)).await.map(drop)),
-            join_all([(); 8].map(|()| it.repeat(async || it.write_and_read(1).await))),
+            it.keep_counting(TELLER, 16),
+            join_all([(); 16].map(|()| it.repeat(async || it.write_and_read(1).await))),
         )
     };
     it.watch(1, clients).await?;
-    cluster.wires.set_link_lag(0, TELLER, Duration::ZERO);
     it.expect_a_moment().await
 }

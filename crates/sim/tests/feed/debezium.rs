@@ -82,13 +82,13 @@ fn a_role_that_may_not_replicate_gains_nothing_by_debeziums_name() {
 
 /// Each of two transactions misses the other's write, so at most one may commit.
 #[test]
-#[should_panic(expected = "no serial order has both")]
-fn known_bug_debeziums_closing_watermark_is_not_serializable() {
+fn a_closing_watermark_is_serializable_if_its_transaction_asks_to_be() {
     on_one_node(100 * SECOND, async |cluster| {
         let mut client = cluster.log_in_to(0, "shop").await.unwrap();
         let signal = |edge| format!("INSERT INTO signals VALUES ('7-{edge}', 'snapshot-window-{edge}')");
         let table = "CREATE TABLE signals (id text, kind text)";
-        for sql in [table, NAME, "BEGIN", &signal("open"), "COMMIT", "BEGIN; TABLE balance"] {
+        let read = "BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE balance";
+        for sql in [table, NAME, "BEGIN", &signal("open"), "COMMIT", read] {
             client.query(sql).await.unwrap();
         }
         assert_eq!(ask(cluster, "INSERT INTO shop.balance SELECT count(*) FROM shop.signals").await, "");

@@ -136,7 +136,9 @@ impl Session {
             let number = attempt.steps.len();
             attempt.steps.push(Step { action, answer: Answer::Silence });
             match (action, actions.peek().copied(), self.workload.home_of_join()) {
-                (Action::Read(row), ..) if self.reads_fleet && (number == 0 || self.workload.pick(3) == 0) => {
+                (Action::Read(row), ..)
+                    if self.reads_fleet && (number == 0 || self.workload.pick(3) == 0) =>
+                {
                     statements.push(sql::read_from_fleet(row));
                 }
                 (Action::Read(read), Some(next @ Action::Append(row)), Some(_))
