@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use postgres_protocol::escape::escape_identifier;
 use serde::Deserialize;
 
+use super::Args;
 use crate::client::{Connection, matches};
 
 pub const IS_USERS: &str = "nspname !~ '^pg_' AND nspname <> 'information_schema'";
@@ -86,24 +87,25 @@ pub fn qualified(schema: &str, name: &str) -> String {
     format!("{}.{}", escape_identifier(schema), escape_identifier(name))
 }
 
-/// No database can be called `public`.
-fn is_chosen(patterns: &[String]) -> String {
-    format!("{IS_USERS} AND nspname <> 'public' AND {}", matches("nspname", patterns))
+/// No database can be called `public`, so no pattern matches that.
+fn is_chosen(args: &Args) -> String {
+    let (is_matched, takes_public) = (matches("nspname", &args.schemas), args.public.is_some());
+    format!("{IS_USERS} AND CASE nspname WHEN 'public' THEN {takes_public} ELSE {is_matched} END")
 }
 
 pub fn is_no_extensions(oid: &str) -> String {
     format!("{oid} NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'e')")
 }
 
-pub async fn schemas(source: &Connection<'_>, patterns: &[String]) -> Result<Vec<String>> {
-    let select = format!("SELECT nspname FROM pg_namespace WHERE {} ORDER BY 1", is_chosen(patterns));
+pub async fn schemas(source: &Connection<'_>, args: &Args) -> Result<Vec<String>> {
+    let select = format!("SELECT nspname FROM pg_namespace WHERE {} ORDER BY 1", is_chosen(args));
     Ok(source.query(&select).await?.iter().map(|row| row.exact(0)).collect())
 }
 
 /// Those of the matching schemas, or without patterns those of the whole database.
-pub async fn relations(source: &Connection<'_>, patterns: &[String]) -> Result<Vec<Relation>> {
+pub async fn relations(source: &Connection<'_>, args: &Args) -> Result<Vec<Relation>> {
     let (new_schema, is_wanted) =
-        if patterns.is_empty() { ("nspname", IS_USERS.into()) } else { ("'public'", is_chosen(patterns)) };
+        if args.schemas.is_empty() { ("nspname", IS_USERS.into()) } else { ("'public'", is_chosen(args)) };
     let select = format!(
         "SELECT json_build_object(
              'oid', c.oid::int8, 'kind', relkind, 'schema', nspname, 'new_schema', {new_schema}, 'name', relname,
@@ -143,7 +145,7 @@ pub async fn relations(source: &Connection<'_>, patterns: &[String]) -> Result<V
 
 /// By schema, a hash of what else gives rows their values, and can change with no row in the source's log: the labels of enums,
 /// the fields of composite types, generated columns, and which tables are partitions.
-pub async fn shapes(source: &Connection<'_>, patterns: &[String]) -> Result<Shapes> {
+pub async fn shapes(source: &Connection<'_>, args: &Args) -> Result<Shapes> {
     let select = format!(
         "SELECT nspname, encode(sha256(convert_to(string_agg(fact, ';' ORDER BY fact), 'UTF8')), 'hex') FROM (
              SELECT typnamespace, concat(e.oid, ' ', enumlabel) FROM pg_enum e JOIN pg_type t ON t.oid = enumtypid
@@ -152,7 +154,7 @@ pub async fn shapes(source: &Connection<'_>, patterns: &[String]) -> Result<Shap
              UNION ALL SELECT relnamespace, concat(inhrelid, ' ', inhparent)
              FROM pg_inherits JOIN pg_class c ON c.oid = inhparent WHERE relkind IN ('r', 'p')
          ) facts (home, fact) JOIN pg_namespace n ON n.oid = home WHERE {} GROUP BY 1",
-        if patterns.is_empty() { IS_USERS.into() } else { is_chosen(patterns) }
+        if args.schemas.is_empty() { IS_USERS.into() } else { is_chosen(args) }
     );
     Ok(source.query(&select).await?.iter().map(|row| (row.exact(0), row.exact(1))).collect())
 }
@@ -175,7 +177,7 @@ pub async fn names(source: &Connection<'_>) -> Result<Names> {
 
 /// For each thing in a matching schema that needs something in another: its schema, and a sentence about it. A table needs its
 /// partitions and its heirs, which hold its rows.
-pub async fn ties(source: &Connection<'_>, patterns: &[String]) -> Result<Vec<(String, String)>> {
+pub async fn ties(source: &Connection<'_>, args: &Args) -> Result<Vec<(String, String)>> {
     let select = format!(
         "WITH named (class, object, home, whole) AS (
              SELECT tableoid, oid, relnamespace, oid FROM pg_class WHERE relkind NOT IN ('i', 'I')
@@ -201,7 +203,7 @@ pub async fn ties(source: &Connection<'_>, patterns: &[String]) -> Result<Vec<(S
          JOIN pg_namespace n ON n.oid = own.home
          WHERE other.home NOT IN (own.home, 'pg_catalog'::regnamespace, 'information_schema'::regnamespace)
              AND {} AND {} ORDER BY 1, 2, 3",
-        is_chosen(patterns),
+        is_chosen(args),
         is_no_extensions("other.whole")
     );
     let rows = source.query(&select).await?;

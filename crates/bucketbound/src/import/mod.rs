@@ -38,9 +38,12 @@ use std::{num::NonZeroUsize, path::PathBuf, sync::Arc};
 use anyhow::{Result, ensure};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
+use postgres_protocol::escape::escape_identifier;
+use sql::{ALWAYS_THERE, across::SHARED};
 use tokio::{sync::Semaphore, task::JoinSet};
 
 use self::{
+    marker::{Marker, State},
     report::{Outcome, Report},
     survey::{Survey, Tenant},
 };
@@ -69,6 +72,9 @@ pub struct Args {
     /// Make a database of each of these schemas, with commas between. * stands for any characters, and ? for one
     #[arg(long, env = "BUCKETBOUND_SCHEMAS", group = "what", value_delimiter = ',', value_name = "PATTERN")]
     schemas: Vec<String>,
+    /// With --schemas, also make a shared database of this name from the schema public
+    #[arg(long, env = "BUCKETBOUND_PUBLIC", conflicts_with = "databases", value_name = "NAME")]
+    public: Option<String>,
     /// Make a database of each of these databases, with all its schemas
     #[arg(
         long,
@@ -212,10 +218,23 @@ impl Import {
     /// From now on the databases are their users', and no run replaces them.
     async fn finish(self: &Arc<Self>) -> Result<()> {
         let markers = self.report.lock().markers();
-        let marked = self.each(markers, |import, (name, marker)| async move {
-            marker::finish(&import.cluster, &name, &marker.attempt).await
-        });
+        let marked = self
+            .each(markers, |import, (name, marker)| async move { import.finish_one(&name, &marker).await });
         marked.await.into_iter().collect()
+    }
+
+    async fn finish_one(&self, name: &str, marker: &Marker) -> Result<()> {
+        if self.args.public.as_deref() == Some(name) && marker.state != State::Finished {
+            let share = format!("ALTER DATABASE {} SET {SHARED} = on", escape_identifier(name));
+            match self.cluster.session(ALWAYS_THERE).query(&share).await {
+                // It can be read all the same.
+                Err(refusal @ client::Error::Refused { .. }) => {
+                    eprintln!("{} is not shared: {refusal}", client::printable(name));
+                }
+                shared => drop(shared?),
+            }
+        }
+        marker::finish(&self.cluster, name, &marker.attempt).await
     }
 
     /// Does the work for each item, `--concurrency` at a time. The results come in any order.

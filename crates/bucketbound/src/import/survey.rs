@@ -23,6 +23,8 @@ const UNBUILT_METHODS: [&str; 4] = ["gin", "gist", "spgist", "brin"];
 #[derive(Default)]
 pub struct Tenant {
     pub name: String,
+    /// Its name at the source.
+    source_name: String,
     /// See [`Snapshot::origin`].
     pub origin: String,
     pub tables: Vec<Relation>,
@@ -49,6 +51,7 @@ impl Tenant {
         let note = (!sorts_alike).then(|| format!("text will sort as in collation C, and not {collation}"));
         Self {
             name: name.into(),
+            source_name: name.into(),
             origin: origin.clone(),
             time_zone: time_zone.clone(),
             date_order: snapshot.date_order.clone(),
@@ -140,6 +143,9 @@ impl Tenant {
         (names, routines): &(Names, Routines),
         follows_rows: bool,
     ) {
+        if self.source_name == sql::PUBLIC {
+            return self.define(statement, statement.sql().into(), follows_rows);
+        }
         let is_column = |name: &str| self.tables.iter().flat_map(|it| &it.columns).any(|it| it.name == name);
         let subject = statement.subject().unwrap_or_default().1;
         match (Mover { schema: &self.name, names, routines, is_column: &is_column }).statement(statement) {
@@ -175,12 +181,12 @@ impl<'a> Survey<'a> {
         let mut tenants =
             tenants.with_context(|| format!("in the source's database {}", printable(database)))?;
         if import.args.follow {
-            let mut shapes = inventory::shapes(&holder, &import.args.schemas).await?;
+            let mut shapes = inventory::shapes(&holder, &import.args).await?;
             for tenant in &mut tenants {
                 tenant.refuse_what_cannot_be_followed();
                 tenant.shapes = match import.args.schemas.is_empty() {
                     true => std::mem::take(&mut shapes),
-                    false => shapes.remove_entry(&tenant.name).into_iter().collect(),
+                    false => shapes.remove_entry(&tenant.source_name).into_iter().collect(),
                 };
             }
         }
@@ -191,7 +197,7 @@ impl<'a> Survey<'a> {
 async fn whole(import: &Import, holder: &Connection<'_>, snapshot: &Snapshot) -> Result<Tenant> {
     let mut tenant =
         Tenant { search_path: snapshot.search_path.clone(), ..Tenant::new(&snapshot.database, snapshot) };
-    inventory::relations(holder, &[]).await?.into_iter().for_each(|it| tenant.add_relation(it));
+    inventory::relations(holder, &import.args).await?.into_iter().for_each(|it| tenant.add_relation(it));
     if inventory::has_large_objects(holder).await? {
         tenant.refusals.push("it has large objects. Keep them in bytea columns".into());
     }
@@ -206,16 +212,23 @@ async fn whole(import: &Import, holder: &Connection<'_>, snapshot: &Snapshot) ->
 }
 
 async fn schemas(import: &Import, holder: &Connection<'_>, snapshot: &Snapshot) -> Result<Vec<Tenant>> {
-    let patterns = &import.args.schemas;
-    let schemas = inventory::schemas(holder, patterns).await?;
-    ensure!(!schemas.is_empty(), "no schema matches {}. For public, use --databases", patterns.join(","));
+    let (args, patterns) = (&import.args, import.args.schemas.join(","));
+    let schemas = inventory::schemas(holder, args).await?;
+    ensure!(
+        schemas.iter().any(|it| it != sql::PUBLIC),
+        "no schema matches {patterns}. For public, use --databases"
+    );
     eprintln!("Reading the definitions of {} schemas", schemas.len());
     let mut tenants = BTreeMap::from_iter(schemas.iter().map(|it| (it.clone(), Tenant::new(it, snapshot))));
+    if let Some(name) = &args.public {
+        ensure!(!schemas.contains(name), "--public needs a name that none of the schemas has");
+        tenants.get_mut(sql::PUBLIC).context("there is no schema public")?.name.clone_from(name);
+    }
     const LISTED: &str = "the snapshot has listed its schema";
-    for relation in inventory::relations(holder, patterns).await? {
+    for relation in inventory::relations(holder, args).await? {
         tenants.get_mut(&relation.schema).expect(LISTED).add_relation(relation);
     }
-    for (schema, tie) in inventory::ties(holder, patterns).await? {
+    for (schema, tie) in inventory::ties(holder, args).await? {
         tenants.get_mut(&schema).expect(LISTED).refusals.push(tie);
     }
     let select = "SELECT extname, nspname FROM pg_extension e JOIN pg_namespace n ON n.oid = extnamespace

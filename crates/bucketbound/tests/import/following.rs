@@ -19,6 +19,35 @@ async fn cut_over(run: Run) -> Ended {
 }
 
 #[tokio::test]
+async fn the_schema_public_becomes_a_shared_database() -> Result<()> {
+    let both = Move::with_merchants(2).await?;
+    both.there(
+        "CREATE TABLE rates (id serial PRIMARY KEY, rate int); INSERT INTO rates (rate) VALUES (2);
+         CREATE FUNCTION highest() RETURNS int LANGUAGE sql AS 'SELECT max(rate) FROM public.rates';
+         CREATE VIEW best AS SELECT highest() AS rate; UPDATE m1.balances SET cents = 10",
+    )
+    .await?;
+    both.there(&for_merchants(2, "ALTER TABLE @.entries REPLICA IDENTITY FULL")).await?;
+    let (priced, stored) = (
+        "SET search_path = m1, reference; SELECT cents * rate FROM balances, best",
+        "SELECT setconfig::text FROM pg_db_role_setting",
+    );
+    both.import("--schemas m* --public m2").await.exits(1).says("a name that none of the schemas has");
+    both.import("--schemas m1 --public once").await.exits(0).says("2 imported");
+    assert_eq!(both.here("postgres", stored).await?, "{bucketbound.shared=on}");
+    both.here("postgres", "DROP DATABASE m1; DROP DATABASE once").await?;
+
+    let run = both.follow(&format!("{FOLLOW} --public reference")).await;
+    both.there("INSERT INTO rates (rate) VALUES (3)").await?;
+    cut_over(run).await.exits(0).says("3 imported");
+    assert_eq!(both.here("postgres", priced).await?, "30");
+    assert_eq!(both.here("postgres", stored).await?, "{bucketbound.shared=on}");
+    assert_eq!(both.here("reference", "INSERT INTO rates (rate) VALUES (4) RETURNING id").await?, "3");
+    assert_eq!(both.here("postgres", priced).await?, "40");
+    Ok(())
+}
+
+#[tokio::test]
 async fn every_kind_of_change_arrives() -> Result<()> {
     let both = Move::start().await?;
     let schema = r#""m ""1"".'""#;

@@ -42,7 +42,17 @@ impl Bookmark {
             source: source.into(),
             home: format!(
                 "bucketbound_follow_{}",
-                hash(&format!("{origin} {}", import.args.schemas.join(",")))
+                hash(&format!(
+                    "{origin} {}",
+                    import
+                        .args
+                        .schemas
+                        .iter()
+                        .chain(&import.args.public)
+                        .cloned()
+                        .collect::<Vec<_>>()
+                        .join(",")
+                ))
             ),
             slot: format!("bucketbound_{}", new_attempt()),
             run: new_attempt(),

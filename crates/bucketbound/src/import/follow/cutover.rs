@@ -77,9 +77,8 @@ async fn catch_up(followers: &mut [Follower<'_>], sources: &[Connection<'_>]) ->
 
 /// The slot says nothing of definitions.
 async fn check_unaltered(import: &Import, source: &Connection<'_>, follower: &Follower<'_>) -> Result<()> {
-    let (patterns, tenants) =
-        (&import.args.schemas, Vec::from_iter(follower.followed.values().map(|it| it.tenant)));
-    let mut now = inventory::relations(source, patterns).await?;
+    let (args, tenants) = (&import.args, Vec::from_iter(follower.followed.values().map(|it| it.tenant)));
+    let mut now = inventory::relations(source, args).await?;
     now.retain(|relation| relation.kind != Kind::MaterializedView);
     now.sort_by_key(|relation| relation.oid);
     let mut before =
@@ -91,9 +90,9 @@ async fn check_unaltered(import: &Import, source: &Connection<'_>, follower: &Fo
     ensure!(
         now.len() == before.len()
             && now.iter().zip(&before).all(is_same)
-            && inventory::shapes(source, patterns).await?
+            && inventory::shapes(source, args).await?
                 == tenants.iter().flat_map(|it| it.shapes.clone()).collect()
-            && (patterns.is_empty() || inventory::schemas(source, patterns).await?.len() == tenants.len()),
+            && (args.schemas.is_empty() || inventory::schemas(source, args).await?.len() == tenants.len()),
         "the source's schemas, tables, columns or types have changed. Run it again"
     );
     Ok(())
@@ -155,7 +154,7 @@ async fn compare(import: &Import, snapshot: &Snapshot, tenant: &Tenant, cut_at: 
     let Found::Ours(marker) = marker::read(&import.cluster, &tenant.name, &tenant.origin).await? else {
         return Ok(anyhow!("it has not been imported").into());
     };
-    marker::finish(&import.cluster, &tenant.name, &marker.attempt).await?;
+    import.finish_one(&tenant.name, &marker).await?;
     let reader = snapshot.reader(&import.source, &tenant.tables).await?;
     let past = target::connect(&import.cluster, &tenant.name).await?;
     past.query(&format!("SET bucketbound.as_of = {}", escape_literal(cut_at))).await?;

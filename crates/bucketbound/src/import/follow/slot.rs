@@ -69,7 +69,7 @@ async fn publish(
     let mut published: HashSet<u32> =
         source.query(&select).await?.iter().map(|row| row.exact(0).parse()).collect::<Result<_, _>>()?;
     let mut additions = String::from("SET synchronous_commit = off;");
-    for table in inventory::relations(source, &import.args.schemas).await? {
+    for table in inventory::relations(source, &import.args).await? {
         if table.kind == Kind::Table && table.has_identity && table.is_logged && published.insert(table.oid) {
             let table = table.at_source();
             // What an open transaction has written before now will not be published. A new slot waits for those itself.
