@@ -25,6 +25,8 @@ The design had the first. Three things follow from the last.
 **There is one way out.** When the copy has been recalled, or the transaction writes that database, what it read becomes ordinary steps there, with the digests that they had. So it conflicts only if those rows have changed.
 A whole transaction runs again on the new copy, and after three tries does without.
 
+An ORM looks a rate up in a query of its own, which has no rest. If the search path has found its table, the look-up in the merchant's database is pending anyway, and names the version in the rest's place.
+
 ## What we nearly got wrong
 
 - A transaction that reads a copy and then writes the database would wait for its own recall.
@@ -68,5 +70,5 @@ Four rules have their mistakes only in the model: the listing after giving has s
 
 - A statement still looks its home's tables up and is split at every run, and does not take the express path.
 - A change sends the whole database again. Sending its pages that differ would allow a larger one.
-- A statement that reads only the shared database goes to its owner, and makes a writing transaction a payment.
+- A statement that reads only the shared database, and names it, goes to its owner, and makes a writing transaction a payment.
 - Foreign keys, functions and views that refer to a shared table are refused.

@@ -46,6 +46,15 @@ async fn an_open_transaction_conflicts_only_with_a_change_to_the_shared_rows_tha
     other.run("UPDATE reference.rates SET rate = 5 WHERE currency = 'EUR'").await?;
     check(&mut one, &[("COMMIT", "40001"), ("SELECT count(*) FROM m1.invoices", "3")]).await?;
 
+    let look_up =
+        "BEGIN; SET LOCAL search_path = m1, reference; SELECT rate FROM rates WHERE currency = 'USD'";
+    for (currency, ending) in [("EUR", ""), ("USD", "40001")] {
+        check(&mut one, &[(PRICE, "400"), (look_up, "4"), ("UPDATE invoices SET cents = cents", "")]).await?;
+        other.run(&format!("UPDATE reference.rates SET rate = 9 WHERE currency = '{currency}'")).await?;
+        check(&mut one, &[("COMMIT", ending)]).await?;
+    }
+    other.run("UPDATE reference.rates SET rate = 4").await?;
+
     let declare = format!("BEGIN; DECLARE c CURSOR WITH HOLD FOR {PRICE}");
     check(&mut one, &[(PRICE, "400"), (&declare, "")]).await?;
     other.run("UPDATE reference.rates SET rate = 6").await?;
@@ -141,6 +150,9 @@ async fn definitions_in_a_shared_database_reach_every_copy() -> Result<()> {
         ("CREATE TABLE m1.lines (currency text REFERENCES reference.rates)", "0A000"),
         ("SET search_path = m1, reference", ""),
         ("SELECT sum(rate) FROM invoices, rates", "3"),
+        ("SELECT plan FROM plans", "gold"),
+        ("SELECT rate FROM rates WHERE currency = 'USD' FOR UPDATE", "2"),
+        ("SELECT 1 / (rate - 2) FROM rates", "22012"),
     ];
     check(&mut other, &steps).await?;
     one.run("CREATE TABLE m1.rates AS SELECT 9 AS rate").await?;

@@ -235,6 +235,20 @@ impl<B: Backend> Session<'_, B> {
         let Found { split: Some(split), mut checks, mut copies } = found else {
             return self.send_to_one(database, statement, query, reply).boxed().await;
         };
+        if let (Ok(split), Reply::Rows { .. }) = (&split, &reply)
+            && split.parts.is_empty()
+            && super::plain::is_plain(query)
+            && !statement.may_write()
+            && statement.window().is_none()
+            && let Ok(Some(home)) = self.route_rest(&split.rest)
+            && copies.of(&home).is_some()
+        {
+            let whole = self.as_rest(split, statement.clone(), &[]);
+            let whole = self.routed(home, whole).await?;
+            if self.answer_from_copy(whole, &reply, &checks, &mut copies).await? {
+                return Ok(());
+            }
+        }
         let prepared = self.run_on_copies(split, &mut statement, query, &mut copies).await;
         let is_copied =
             |check: &mut (Routed, bool)| prepared.is_ok() && copies.of(&check.0.database).is_some();
@@ -295,7 +309,8 @@ impl<B: Backend> Session<'_, B> {
             let mut rows = None;
             if database.is_some_and(|it| copies.of(&it).is_some()) {
                 let routed = self.routed_part(&part.rows, statement, room).await?;
-                let Some(copied) = self.run_on_copy(routed, copies).await? else {
+                let Some(copied) = self.run_on_copy(routed, copies).await?.map(sql::Answer::into_brought)
+                else {
                     (*copies, brought) = (Copies::default(), vec![None; split.parts.len()]);
                     break;
                 };

@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use sql::{
     Answer, Command, Description, IfWrites, Run, RunOptions,
     across::CopyRead,
@@ -14,8 +13,8 @@ use sql::{
 };
 use values::{Result, SqlState};
 
-use super::{Session, local::Act};
-use crate::{Backend, CopiedStep, Routed, SharedCopy, Transaction};
+use super::{Session, local::Act, pending::Reply};
+use crate::{Backend, CopiedStep, Routed, SharedCopy, Transaction, count_answers};
 
 /// After so many conflicts a transaction does without copies, so that no stream of changes can starve it.
 const MOST_CONFLICTS: u32 = 2;
@@ -117,12 +116,12 @@ impl<B: Backend> Session<'_, B> {
         Ok(described)
     }
 
-    /// The rows of a part, if it does nothing but give them.
+    /// The answer of a query, if it does nothing but give rows.
     pub(super) async fn run_on_copy(
         &mut self,
         mut part: Routed,
         copies: &mut Copies,
-    ) -> Result<Option<Bytes>> {
+    ) -> Result<Option<Answer>> {
         let Some(copy) = copies.of(&part.database) else { return Ok(None) };
         (part.statement.read_only, part.statement.if_writes) = (true, IfWrites::Refuse);
         part.statement.timeout = self.timeout(crate::limits::Limit::StatementTimeout, &part.database);
@@ -144,7 +143,33 @@ impl<B: Backend> Session<'_, B> {
         }
         self.used.of(&part.database).count_rows(&answer);
         copies.steps.push((part, answer.digest()));
-        Ok(Some(answer.into_brought()))
+        Ok(Some(answer))
+    }
+
+    /// For a query whose tables the search path has all found in a copy. A look-up of an earlier entry vouches for its answer, which
+    /// cannot leave before that has its own. Returns whether it is answered.
+    pub(super) async fn answer_from_copy(
+        &mut self,
+        query: Routed,
+        reply: &Reply,
+        checks: &[(Routed, bool)],
+        copies: &mut Copies,
+    ) -> Result<bool> {
+        let checks = checks.iter().map(|it| it.0.clone());
+        let (copied, mut others): (Vec<_>, Vec<_>) = checks.partition(|it| copies.of(&it.database).is_some());
+        let (database, Some(voucher)) = (query.database.clone(), others.first_mut()) else {
+            return Ok(false);
+        };
+        let Some(answer) = self.run_on_copy(query, copies).await? else { return Ok(false) };
+        let mut answers = [Answer { may_be_outdated: true, ..answer }];
+        count_answers(&mut answers, &self.front.transit, &self.tenant())?;
+        voucher.statement.set_copies_read(self.go_by_copies(std::mem::take(copies), &copied));
+        others.into_iter().try_for_each(|check| self.defer(check, Reply::Silent))?;
+        let [mut answer] = answers;
+        self.show_origins(&database, &mut answer);
+        self.answer(reply.clone(), answer);
+        self.count_replies();
+        Ok(true)
     }
 
     /// For a rest that is about to be pending. Returns what it must say that it went by.

@@ -89,7 +89,7 @@ struct Reader<'r, 'a, B: Backend> {
     script: &'r mut Script,
 }
 
-fn is_plain(query: &Query) -> bool {
+pub(super) fn is_plain(query: &Query) -> bool {
     let Names { catalog, lists_databases, lists_roles, lists_search_path, reads_settings, .. } = query.names;
     let Names { lists_sessions, lists_usage, asks_own_process, asks_what_was_drawn, .. } = query.names;
     matches!(query.effect, Effect::Read | Effect::Write)

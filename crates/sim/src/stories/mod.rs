@@ -116,6 +116,7 @@ pub static STORIES: &[Story] = &stories![
     sharing::a_shared_database_changes_after_its_owner_has_died in trio_of_owners,
     sharing::a_change_to_a_shared_database_dies_with_its_owner in trio_of_owners,
     sharing::a_zombie_keeps_its_copy_of_a_shared_database in trio_of_owners,
+    sharing::a_transaction_looks_a_rate_up_and_then_writes in watched_trio,
     sharing::an_open_transaction_is_older_than_its_nodes_copy in watched_trio,
     past::storm_of_the_past in |_| {},
     past::storm_of_past_databases in |_| {},

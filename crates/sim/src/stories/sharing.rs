@@ -65,6 +65,11 @@ fn price(database: u32) -> String {
     format!("INSERT INTO {}.priced SELECT rate FROM {RATE} RETURNING n", database_name(database))
 }
 
+/// As an ORM does, in a statement of its own.
+fn look_up(database: u32) -> String {
+    format!("BEGIN; SET LOCAL search_path = {}, reference; SELECT max(n) FROM rates", database_name(database))
+}
+
 impl<'a> Rates<'a> {
     async fn begin(cluster: &'a Cluster) -> Step<Self> {
         let tables =
@@ -160,7 +165,7 @@ impl<'a> Rates<'a> {
     async fn read(&self, node: usize, database: u32) {
         let (least, name, other) = (self.known.get(), database_name(database), self.anywhere().1);
         let audit = format!("SELECT rate, (SELECT count(*) FROM {name}.priced WHERE n < rate) FROM {RATE}");
-        let kind = self.cluster.dice.within(0..20);
+        let kind = self.cluster.dice.within(0..26);
         let transaction = async |client: &mut Client| {
             let answers = match kind {
                 0..5 => client.query(&price(database)).await?,
@@ -178,6 +183,24 @@ impl<'a> Rates<'a> {
                         self.fail("a transaction missed its own write to a shared table".into());
                     }
                     client.query("COMMIT").await.map(|_| priced)?
+                }
+                20..23 => {
+                    let looked_up = client.query(&look_up(database)).await?;
+                    self.think().await;
+                    let rate = field(&looked_up, 0);
+                    client
+                        .query(&format!("INSERT INTO priced VALUES ({rate}); COMMIT"))
+                        .await
+                        .map(|_| looked_up)?
+                }
+                23.. => {
+                    let looked_up = client.query(&look_up(database)).await?;
+                    let rate = field(&looked_up, 0);
+                    self.note_rate(rate, least);
+                    let counted =
+                        client.query(&format!("SELECT count(*) FROM priced WHERE n < {rate}")).await?;
+                    self.note_count(database, rate, field(&counted, 0));
+                    looked_up
                 }
                 _ => {
                     if kind >= 16 {
@@ -281,6 +304,28 @@ pub async fn a_shared_database_changes_beside_a_slow_log(cluster: &Cluster) -> S
             cluster.sleep(millis(5)).await;
             rates.change(owner).await
         });
+    }
+    rates.verdict().await
+}
+
+/// It is one of that database alone, which takes no decision.
+pub async fn a_transaction_looks_a_rate_up_and_then_writes(cluster: &Cluster) -> Step {
+    let rates = Rates::begin(cluster).await?;
+    let (node, database) = rates.anywhere();
+    let decisions = || cluster.bucket.census().get(&(Verb::Create, "/decision/")).copied();
+    cluster.sleep(secs(1)).await;
+    let before = decisions();
+    let invoices = async |client: &mut Client| {
+        for _ in 0..5 {
+            client.query(&look_up(database)).await?;
+            client.query(&price(database)).await?;
+            client.query("COMMIT").await?;
+        }
+        Ok(())
+    };
+    rates.through(node, invoices).await.then_some(()).ok_or(Halt::Astray)?;
+    if before.is_none() || decisions() != before {
+        return Err(Halt::Wrong("a write that read a shared table went to the sequencer".into()));
     }
     rates.verdict().await
 }
