@@ -27,6 +27,7 @@ pub struct Paths {
     has_suspects: std::sync::atomic::AtomicBool,
     /// The databases that were shared when they were last looked up.
     shared: RwLock<Set<Arc<str>>>,
+    pub parts: Arc<sql::across::KnownParts>,
 }
 
 impl Paths {

@@ -87,7 +87,8 @@ impl<B: Backend> Session<'_, B> {
             }
         }
         path.extend(settings.sees_schemas.then(|| self.own.clone()));
-        Place { own: self.own.clone(), sees_schemas: settings.sees_schemas, path, current }
+        let known = self.front.paths.parts.clone();
+        Place { own: self.own.clone(), sees_schemas: settings.sees_schemas, path, current, known }
     }
 
     /// The database of a statement that the session has made, if the role may use it so.
@@ -358,6 +359,9 @@ impl<B: Backend> Session<'_, B> {
         let lacks_types = split.lacks_types(statement);
         if lacks_types {
             self.try_out(&split, statement).await?;
+        }
+        if !split.may_reduce() {
+            return Ok(split);
         }
         let (plain, whole) = (split.clone(), statement.clone());
         let Some(reduced) = self.work_out(move || plain.reduced(&whole)).await? else { return Ok(split) };

@@ -161,7 +161,8 @@ impl<B: Backend> Session<'_, B> {
             return Ok(false);
         };
         let Some(answer) = self.run_on_copy(query, copies).await? else { return Ok(false) };
-        let mut answers = [Answer { may_be_outdated: true, ..answer }];
+        let mut answers = [answer];
+        answers[0].may_be_outdated = true;
         count_answers(&mut answers, &self.front.transit, &self.tenant())?;
         voucher.statement.set_copies_read(self.go_by_copies(std::mem::take(copies), &copied));
         others.into_iter().try_for_each(|check| self.defer(check, Reply::Silent))?;

@@ -18,7 +18,7 @@
 //! | `split` | Finds each table's database and the home, and writes the parts and the rest |
 //! | `columns`, `filters` | Say which columns and which rows a part must bring |
 //! | `reduce` | Moves aggregates and limits into a part |
-//! | `part` | Writes a part down |
+//! | `part`, `known` | Write a part down, and keep it for the next such statement |
 //! | `fleet` | Makes one table of many databases' |
 //! | `shared` | Marks a database as shared, and a rest as having gone by a copy of it |
 //! | `rows` | Packs those rows, and unpacks them at home |
@@ -27,6 +27,7 @@ mod columns;
 mod filters;
 pub(crate) mod fleet;
 pub(crate) mod header;
+mod known;
 mod part;
 mod reduce;
 pub(crate) mod rows;
@@ -35,6 +36,7 @@ mod split;
 
 pub use fleet::Gather;
 pub use header::{Attribute, Header};
+pub use known::KnownParts;
 pub use part::{Excerpt, OfFleet, Part};
 pub use rows::{MAX_BROUGHT_BYTES, brings_too_much};
 pub use shared::{CopyRead, MAX_SHARED_BYTES, SHARED};

@@ -81,6 +81,24 @@ pub(super) fn reduce(
     reductions
 }
 
+/// False only if [`reduce`] would find nothing to do, whatever the arguments. `is_brought` takes a table's number.
+pub(super) fn may_apply(statement: &ast::Statement, is_brought: impl Fn(usize) -> bool) -> bool {
+    statement.has(|part| {
+        let Met::Query(query) = part else { return false };
+        let SetExpr::Select(select) = &*query.body else {
+            return matches!(*query.body, SetExpr::SetOperation { .. });
+        };
+        let [table] = &select.from[..] else { return false };
+        table.joins.is_empty()
+            && table_in(&table.relation).is_some_and(|(number, _)| is_brought(number))
+            && (query.limit_clause.is_some()
+                || query.fetch.is_some()
+                || Select::of(select)
+                    .is_ok_and(|it| it.distinct || it.having.is_some() || !it.group_by.is_empty())
+                || query.has(|part| matches!(part, Met::Expr(expr) if as_aggregate(expr).is_some())))
+    })
+}
+
 /// Shows each SELECT of a set operation as a query of its own.
 fn each_arm(body: &mut SetExpr, attempt: &mut impl FnMut(&mut ast::Query) -> Option<()>) {
     let SetExpr::SetOperation { left, right, .. } = body else { return };

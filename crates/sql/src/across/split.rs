@@ -10,8 +10,9 @@ use super::{
     columns::Words,
     filters::{self, Reading},
     header::Header,
+    known::{KnownParts, Parts},
     part::{Draft, Part},
-    reduce::reduce,
+    reduce::{self, reduce},
 };
 use crate::{
     PUBLIC, Source, Statement,
@@ -34,6 +35,7 @@ pub struct Place {
     pub path: Vec<Arc<str>>,
     /// The one that the session sends such a name to.
     pub current: Arc<str>,
+    pub known: Arc<KnownParts>,
 }
 
 impl Place {
@@ -84,6 +86,9 @@ pub struct LookUp {
     pub query: Query,
 }
 
+/// A table that has been found, with its database and its name there.
+type Found<'a> = (&'a Mention, &'a Arc<str>, &'a Name, &'a Header);
+
 /// One of the statement's tables.
 struct Table {
     mention: Mention,
@@ -117,7 +122,7 @@ pub struct Split {
     /// After the statement's arguments it takes those of [`Arguments::push_brought`](crate::Arguments::push_brought) for each
     /// part, and then its literals. It needs no database if all its tables are fleet tables.
     pub rest: Query,
-    drafts: Vec<Draft>,
+    found: Arc<Parts>,
     /// Of the rest, before it was scanned.
     text: String,
     whole: Spread,
@@ -134,6 +139,11 @@ impl Split {
             && statement.typed_arguments().any(|it| it.oid == 0 && it.source != Source::Literal)
     }
 
+    /// False if [`Self::reduced`] has nothing to try.
+    pub fn may_reduce(&self) -> bool {
+        self.found.may_reduce
+    }
+
     /// The same with [fewer rows](super::reduce) to bring, if that can be. It may hide this one's mistakes.
     pub fn reduced(&self, statement: &Statement) -> Result<Option<Self>> {
         let read = |text: &str| match parse::statement(text)? {
@@ -141,11 +151,12 @@ impl Split {
             _ => syntax::refuse("this statement over several databases"),
         };
         let mut tree = read(&self.text)?;
-        let reductions = reduce(&mut tree, (self.whole.arguments, &self.drafts), statement);
+        let reductions = reduce(&mut tree, (self.whole.arguments, &self.found.drafts), statement);
         let text = reductions.iter().any(Option::is_some).then(|| syntax::stored(&tree, read).ok());
         let Some(text) = text.flatten() else { return Ok(None) };
-        let parts = self.drafts.iter().zip(reductions).map(|(draft, reduction)| draft.part(reduction));
-        self.whole.finish(parts.collect::<Result<_>>()?, Vec::new(), text).map(Some)
+        let parts = self.found.drafts.iter().zip(reductions).map(|(draft, reduction)| draft.part(reduction));
+        let reduced = Parts { parts: parts.collect::<Result<_>>()?, ..Parts::default() };
+        self.whole.finish(reduced.into(), text).map(Some)
     }
 }
 
@@ -264,7 +275,7 @@ impl Spread {
     }
 
     /// The database that it writes, or whose functions and types it names, or else that of its first table.
-    fn home(&self, found: &[(&Mention, &Arc<str>, &Name, &Header)]) -> Result<Option<Arc<str>>> {
+    fn home(&self, found: &[Found]) -> Result<Option<Arc<str>>> {
         let written = found.iter().filter(|it| it.0.role == Role::Target).map(|it| it.1.clone());
         let objects = self.others.iter().filter(|it| it.role == Role::Object);
         let bound = BTreeSet::from_iter(
@@ -341,57 +352,74 @@ impl Spread {
         };
         let mut changes = Vec::from_iter(self.others.iter().filter_map(elsewhere));
 
-        let readings = if found.iter().all(|it| is_at_home(it.1, it.3)) {
-            Vec::new()
-        } else {
-            self.readings(&found, changes.clone())?
+        let labels = Vec::from_iter(
+            found.iter().zip(&schemas).map(|(it, schema)| (!is_at_home(it.1, it.3)).then(|| label(schema))),
+        );
+        let parts = self.parts(&found, &labels, changes.clone())?;
+        let mut numbers = (self.arguments..).step_by(2);
+        for (&(mention, database, ..), label) in found.iter().zip(&labels) {
+            if let Some(number) = label.as_ref().and_then(|_| numbers.next()) {
+                changes.push((mention.span.clone(), format!("{BROUGHT}{number}.")));
+            } else if mention.qualifiers.is_empty() && *database != self.place.current {
+                changes.push((mention.span.clone(), self.place.qualifier(database, Some(PUBLIC))));
+            }
+        }
+        self.finish(parts, replaced(&self.text, changes))
+    }
+
+    fn finish(&self, found: Arc<Parts>, text: String) -> Result<Split> {
+        let rest = scan::again(&text, self.arguments + 2 * found.parts.len(), self.place.sees_schemas)?;
+        let rest = self.explaining.into_iter().try_fold(rest, |rest, options| options.of(rest))?;
+        Ok(Split { parts: found.parts.clone(), rest, found, text, whole: self.clone() })
+    }
+
+    /// Each table that is brought has a label for its schema. `changes` are those to the qualifiers of columns.
+    fn parts(
+        &self,
+        found: &[Found],
+        labels: &[Option<String>],
+        mut changes: Vec<(Range<usize>, String)>,
+    ) -> Result<Arc<Parts>> {
+        if labels.iter().all(Option::is_none) {
+            return Ok(Arc::default());
+        }
+        changes
+            .extend(found.iter().enumerate().map(|(at, it)| (it.0.span.clone(), format!("{BROUGHT}{at}."))));
+        let text = replaced(&self.text, changes);
+        let tables = Vec::from_iter(found.iter().zip(labels).map(|(&(_, database, name, header), label)| {
+            (header, label.as_ref().map(|label| (label, database, self.spelt(database, name))))
+        }));
+        let key =
+            postcard::to_stdvec(&(&text, self.place.sees_schemas, tables)).expect("plain data serializes");
+        self.place.known.get_or(key, || self.find_parts(&text, found, labels))
+    }
+
+    /// In `text`, each table has its number for a schema.
+    fn find_parts(&self, text: &str, found: &[Found], labels: &[Option<String>]) -> Result<Parts> {
+        let Tree::Parsed(statement) = parse::statement(text)? else {
+            return syntax::refuse("this statement over several databases");
         };
+        let readings = filters::readings(&statement, &Vec::from_iter(found.iter().map(|it| it.3)));
         let is_table = |at: usize| found.iter().any(|it| it.0.tokens.contains(&at));
         let (words, mut drafts) = (Words::of(&self.text, &self.tokens, is_table), Vec::new());
         let has_own_operators = found.iter().any(|it| it.3.has_own_operators);
         for (at, &(mention, database, name, header)) in found.iter().enumerate() {
-            if is_at_home(database, header) {
-                let has_fallen_through = mention.qualifiers.is_empty() && *database != self.place.current;
-                changes.extend(
-                    has_fallen_through
-                        .then(|| (mention.span.clone(), self.place.qualifier(database, Some(PUBLIC)))),
-                );
-                continue;
-            }
+            let Some(schema) = labels[at].clone() else { continue };
             let Some(Reading { alias, is_only, conditions }) = &readings[at] else {
                 return syntax::refuse("another database's table in this place");
             };
             let columns = words.columns(header, mention.tokens.start, alias.as_deref())?;
-            changes.push((mention.span.clone(), format!("{BROUGHT}{}.", self.arguments + 2 * drafts.len())));
             drafts.push(Draft {
                 database: database.clone(),
                 table: format!("{}{}", if *is_only { "ONLY " } else { "" }, self.spelt(database, name)),
-                header: Header { schema: label(&schemas[at]), columns, has_own_operators, ..header.clone() },
+                header: Header { schema, columns, has_own_operators, ..header.clone() },
                 conditions: if has_own_operators { Vec::new() } else { conditions.clone() },
                 sees_schemas: self.place.sees_schemas,
             });
         }
         let parts = drafts.iter().map(|draft| draft.part(None)).collect::<Result<_>>()?;
-        self.finish(parts, drafts, replaced(&self.text, changes))
-    }
-
-    fn finish(&self, parts: Vec<Part>, drafts: Vec<Draft>, text: String) -> Result<Split> {
-        let rest = scan::again(&text, self.arguments + 2 * parts.len(), self.place.sees_schemas)?;
-        let rest = self.explaining.into_iter().try_fold(rest, |rest, options| options.of(rest))?;
-        Ok(Split { parts, rest, drafts, text, whole: self.clone() })
-    }
-
-    /// `changes` are those to the qualifiers of columns.
-    fn readings(
-        &self,
-        found: &[(&Mention, &Arc<str>, &Name, &Header)],
-        mut changes: Vec<(Range<usize>, String)>,
-    ) -> Result<Vec<Option<Reading>>> {
-        changes
-            .extend(found.iter().enumerate().map(|(at, it)| (it.0.span.clone(), format!("{BROUGHT}{at}."))));
-        let Tree::Parsed(statement) = parse::statement(&replaced(&self.text, changes))? else {
-            return syntax::refuse("this statement over several databases");
-        };
-        Ok(filters::readings(&statement, &Vec::from_iter(found.iter().map(|it| it.3))))
+        let may_reduce =
+            reduce::may_apply(&statement, |number| labels.get(number).is_some_and(Option::is_some));
+        Ok(Parts { drafts, parts, may_reduce })
     }
 }

@@ -11,7 +11,8 @@ use crate::{
 };
 
 /// The keywords that cannot be used everywhere as they are.
-const KEYWORDS: &str = include_str!("keywords.txt");
+static KEYWORDS: account::Lazy<std::collections::BTreeSet<&str>> =
+    account::Lazy::new(|| include_str!("keywords.txt").split_whitespace().collect());
 
 pub fn add(table: &mut Scalars) {
     table.add("quote_ident(text) -> text", |call| Ok(quote_identifier(call[0].text()).into()));
@@ -31,7 +32,7 @@ pub fn add(table: &mut Scalars) {
 pub fn quote_identifier(name: &str) -> String {
     let plain = name.starts_with(|c| matches!(c, 'a'..='z' | '_'))
         && name.chars().all(|c| matches!(c, 'a'..='z' | '0'..='9' | '_'))
-        && !KEYWORDS.split_whitespace().any(|keyword| keyword == name);
+        && !KEYWORDS.contains(name);
     if plain { name.into() } else { format!("\"{}\"", replace_chars(name, &[('"', "\"\"")])) }
 }
 
