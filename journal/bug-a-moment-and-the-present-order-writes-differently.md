@@ -43,17 +43,17 @@ A moment takes two more waves. Two atomic loads are added to a read. The p99s in
 | `--sum-after-millis 700` | 85, 88, 85 | 131, 134, 129 | 150, 159, 150 |
 | `--sum-after-millis 0` | 86, 92, 86 | 132, 135, 131 | 152, 157, 153 |
 
-The reads' p99.9 rose from 93-103 to 104-118. `a_repeated_sum_adds_under_a_tenth_to_each_p99` holds the middle row to the first.
+On 8 nodes at 20,000 tx/s, one seed, they went from 80, 124 and 140 to 84, 127 and 143. The reads' p99.9 in the table's runs rose from 93-103 to 103-118. `a_repeated_sum_adds_under_a_tenth_to_each_p99` holds the middle row to the first.
 
 ## How it meets the rest
 
 It changes only which version a read of the present begins on, and when a batch counts. So rights, savepoints, cursors, stored code, partitions, expiry and memory are not concerned.
-Leased reads, interactive transactions, descriptions and `pg_database` follow the rule too. A copy of the present reads one database at its own stamp. Row locks are as before. A failover or a new node during the waves makes them begin again.
+Leased reads, interactive transactions, descriptions and `pg_database` follow the rule too. A copy of the present reads one database at its own stamp. A shared database's copies are recalled before its change is stamped. Row locks are as before. A failover or a new node during the waves makes them begin again.
 
 ## Tests
 
 `models/ordering.py`, the six stories of `stories/ordering.rs` and the seven mistakes of `ordering.toml`. `a_fleet_table_and_the_present_agree_on_the_order_of_two_writes` is the first reproduction.
-The storms of the past, and `chaos`, now read fleet tables too. Their checker puts those reads, and reads as of a `now()`, into the one graph of dependencies.
+The storms of the past, and `chaos`, now read fleet tables too. Their checker puts those reads, and reads as of a `now()`, into the one graph of dependencies. With `read-short-of-the-moment`, 2 of 300 seeds of `storm_of_the_past` fail.
 
 ## What is left
 
