@@ -10,6 +10,7 @@
 //! Even a transaction that ends in ROLLBACK must not read half a payment. Before its answers
 //! reveal a second shard, it takes a joint snapshot of all that it has seen, and compares again.
 
+mod copied;
 mod copies;
 mod draws;
 mod floor;
@@ -110,7 +111,7 @@ pub struct Interactive {
     own_rights: sql::SequenceUses,
     /// By their seeds, the statements that have stopped to ask their session. They come again, and keep the values reserved for them.
     stopped: host::Map<u64, Statement>,
-    copied: copies::Copied,
+    copied: copied::Copied,
 }
 
 impl Interactive {
@@ -120,7 +121,7 @@ impl Interactive {
         Self {
             token,
             claim: client.node.shared.claims.open(token),
-            copied: copies::Copied::new(client.node.shared.host.now()),
+            copied: copied::Copied::new(client.node.shared.host.now()),
             client,
             touched: Vec::new(),
             past_queries: Vec::new(),

@@ -7,47 +7,10 @@
 use std::sync::Arc;
 
 use front::{CopiedStep, Routed, SharedCopy};
-use host::Instant;
 use protocol::ShardId;
-use sql::Statement;
 
 use super::Interactive;
-use crate::rpc::refusal::{Cause, Refusal};
-
-pub struct Copied {
-    began: Instant,
-    steps: Vec<CopiedStep>,
-    /// It goes by no copy any more.
-    is_given_up: bool,
-    /// It has steps that no snapshot of its own has compared yet.
-    pub must_move: bool,
-}
-
-impl Copied {
-    pub fn new(began: Instant) -> Self {
-        Self { began, steps: Vec::new(), is_given_up: false, must_move: false }
-    }
-
-    pub fn note(&mut self, steps: Vec<CopiedStep>) {
-        self.steps.extend(steps);
-    }
-
-    pub fn is_in_use(&self) -> bool {
-        !self.steps.is_empty()
-    }
-
-    /// Whether the refusal will not recur without copies.
-    pub fn is_cause_of(&self, refusal: &Refusal) -> bool {
-        matches!(refusal, Refusal::Retry(Cause::Recalled, _)) && self.is_in_use()
-    }
-
-    /// For statements that are about to be sent.
-    pub fn update<'a>(&self, statements: impl IntoIterator<Item = &'a mut Statement>) {
-        if self.is_given_up {
-            statements.into_iter().for_each(|statement| statement.set_copies_read(Vec::new()));
-        }
-    }
-}
+use crate::rpc::message::Footing;
 
 impl Interactive {
     /// A version that was in effect before its snapshots were taken, and still is, belongs in them. A newer one may not.
@@ -80,7 +43,7 @@ impl Interactive {
             touched.steps.adopt(statement, digest, self.savepoints);
             (touched.terms, touched.revealed) = (terms, true);
             // Its pin has not run that step.
-            touched.footing = crate::rpc::message::Footing::Tip;
+            touched.footing = Footing::Tip;
             self.copied.must_move = true;
         }
         let steps = self.touched.iter_mut().flat_map(|touched| &mut touched.steps.all);
