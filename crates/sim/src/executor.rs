@@ -91,6 +91,7 @@ struct State {
     trace: u64,
     first_panic: Option<String>,
     work_is_free: bool,
+    queueing: Duration,
     is_encrypted: bool,
 }
 
@@ -178,6 +179,11 @@ impl Executor {
         self.state.lock().work_is_free = true;
     }
 
+    /// A node's task then waits so long on average for its turn, as it does on a busy machine.
+    pub fn set_queueing(&self, mean: Duration) {
+        self.state.lock().queueing = mean;
+    }
+
     pub fn now(&self) -> Duration {
         self.state.lock().now
     }
@@ -220,13 +226,16 @@ impl Executor {
         let stride = if self.state.lock().work_is_free { Duration::ZERO } else { stride };
         // A thread that the kernel has put aside lets other tasks overtake the one that it holds.
         let preemption = self.dice.pick(&[0.0, 0.001, 0.02]);
+        let queueing = self.state.lock().queueing;
         self.queue(MAIN_TASK, WORLD);
         for _ in 0..MOST_POLLS {
             let handle = self.next_ready(stride)?;
             let (task, process) = (handle.task, handle.process);
             let waker = Waker::from(handle);
             let context = &mut Context::from_waker(&waker);
-            if process != WORLD && self.dice.chance(preemption) {
+            if process != WORLD && !queueing.is_zero() && self.dice.chance(0.5) {
+                self.wake_at(self.now() + self.dice.up_to(2 * queueing), waker);
+            } else if process != WORLD && self.dice.chance(preemption) {
                 self.wake_at(self.now() + self.dice.any_scale(micros(100), millis(30)), waker);
             } else if task == MAIN_TASK {
                 if let Poll::Ready(result) = self.guard(WORLD, || main.as_mut().poll(context))? {

@@ -69,6 +69,9 @@ pub struct Forecast {
     /// The mean time that a message takes from one machine to another
     #[arg(long, default_value_t = 100)]
     hop_micros: u64,
+    /// The mean time for which a node's task waits for a thread, each time that it is woken
+    #[arg(long, default_value_t = 0)]
+    queue_micros: u64,
     /// The most transactions that clients have under way. The rest wait for a connection
     #[arg(long)]
     connections: Option<usize>,
@@ -199,6 +202,7 @@ impl Forecast {
         (setup.cache_bytes, setup.memory_bytes) = (256 << 20, 4 << 30);
         setup.node.first_owners = self.owners.unwrap_or(setup.node.first_owners);
         executor.make_work_free();
+        executor.set_queueing(Duration::from_micros(self.queue_micros));
         let cluster = Cluster::new(&executor, setup);
         let figures = executor.block_on(self.measure(&cluster));
         let panic = executor.first_panic();

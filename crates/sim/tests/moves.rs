@@ -5,8 +5,8 @@ use std::time::Duration;
 use clap::Parser;
 use sim::{Figures, Forecast};
 
-/// Each merchant has about a hundred pages, so an owner that lacks them waits for the bucket.
-const WITH_CUSTOMERS: &str = "--nodes 4 --rate 4000 --merchants 200 --customers 2000 --hop-micros 2000";
+/// Each merchant has about 500 pages, so an owner that lacks them waits for the bucket.
+const WITH_CUSTOMERS: &str = "--nodes 4 --rate 4000 --merchants 60 --customers 10000 --hop-micros 2000";
 
 fn forecast(flags: &str) -> Figures {
     Forecast::parse_from(["forecast"].into_iter().chain(flags.split(' '))).run().unwrap()
@@ -17,7 +17,7 @@ fn forecast(flags: &str) -> Figures {
 fn a_node_that_leaves_aborts_nothing_and_makes_few_transactions_late() {
     let figures = forecast(&format!("{WITH_CUSTOMERS} --seconds 2 --fault leave"));
     let [reads, writes, payments] = figures.late();
-    assert!(figures.moves() > 20 && figures.setbacks() == 0, "{figures}");
+    assert!(figures.moves() > 8 && figures.setbacks() == 0, "{figures}");
     assert!(reads < 15 && reads + writes + payments < 110, "{figures}");
 }
 
@@ -26,4 +26,15 @@ fn an_owner_whose_heirs_are_cold_is_replaced_within_three_seconds() {
     let figures = forecast(&format!("{WITH_CUSTOMERS} --seconds 4 --fault kill"));
     let [its, _] = figures.longest_waits().unwrap();
     assert!(its < Duration::from_secs(3), "{figures}");
+}
+
+/// One owner can do a quarter of the new load.
+#[test]
+fn a_tenfold_load_is_prompt_again_within_fifteen_seconds() {
+    let figures = forecast(
+        "--nodes 16 --owners 1 --rate 4000 --rises 10 --work-micros 1000 --merchants 1000 --seconds 18",
+    );
+    let (before, after) = figures.p99_by_second().split_at(15);
+    let limit = Duration::from_millis(250);
+    assert!(before[0] > limit && after.iter().all(|&p99| p99 < limit), "{figures}");
 }

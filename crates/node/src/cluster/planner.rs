@@ -73,6 +73,7 @@ pub struct Trend {
     out_of_order_for: BTreeMap<GroupId, u32>,
     absent_for: BTreeMap<NodeId, u32>,
     /// Of those that are struck off.
+    struck_for: BTreeMap<NodeId, u32>,
     steady_for: BTreeMap<NodeId, u32>,
     placed_for: BTreeMap<GroupId, u32>,
     /// Since another sequencer was last asked for.
@@ -118,6 +119,7 @@ impl Trend {
         self.absent_for = named.map(|&id| next(&self.absent_for, id, survey.node(id).is_none())).collect();
         let is_steady = |id| survey.node(id).is_none_or(|it| lateness::is_steady(survey, it));
         self.steady_for = layout.late.iter().map(|&id| next(&self.steady_for, id, is_steady(id))).collect();
+        self.struck_for = layout.late.iter().map(|&id| next(&self.struck_for, id, true)).collect();
         self.placed_for
             .values_mut()
             .chain(&mut self.sequenced_for)
@@ -144,6 +146,7 @@ pub fn plan(survey: Survey, trend: &Trend, rules: Rules) -> Option<Plan> {
     let mut plan = lateness::strike_off(survey, totals, trend)
         .or_else(|| owners::resize(survey, totals, trend, rules))
         .or_else(|| lateness::take_back(survey, totals, trend, rules))
+        .or_else(|| lateness::exchange(survey, trend))
         .or_else(|| groups::even_out(survey, trend, rules))
         .or_else(|| groups::steady_the_busiest(survey, trend, rules))
         .or_else(|| groups::order_locks(survey, trend));

@@ -129,18 +129,17 @@ impl Placement {
             self.shards.groups.get(it.group.id).is_some_and(|held| Arc::ptr_eq(&held, &it.group))
         });
         groups.retain(|it| home(&it.group).is_some());
-        let is_in_a_hurry = || {
-            let is_pressed = roster.is_late(self.me) && self.meter.lateness() >= HURRY_MILLIS
-                || self.meter.strain() > HURRY_LOAD;
-            is_pressed
-                && roster.map.is_some()
-                && self.members.roster().homes_changed_at == roster.homes_changed_at
-        };
-        if is_in_a_hurry() {
+        // Payments wait for a late node for as long as it has a busy database.
+        let is_pressed = self.meter.strain() > HURRY_LOAD;
+        if roster.map.is_some() && (is_pressed || roster.is_late(self.me)) {
+            let is_in_a_hurry = is_pressed || self.meter.lateness() >= HURRY_MILLIS;
+            let at_once = if is_in_a_hurry { AT_ONCE_IN_A_HURRY } else { AT_ONCE_WHEN_LEAVING };
+            let goes_on = |_: &_| {
+                self.members.roster().homes_changed_at == roster.homes_changed_at
+                    && (roster.is_late(self.me) || self.meter.strain() > HURRY_LOAD)
+            };
             groups.sort_by_key(|it| Reverse(it.rate as u32));
-            return self
-                .move_all(groups.into_iter().take_while(|_| is_in_a_hurry()), AT_ONCE_IN_A_HURRY, send)
-                .await;
+            return self.move_all(groups.into_iter().take_while(goes_on), at_once, send).await;
         }
         let most = if roster.map.is_some() {
             ROUND_RATE.max(ROUND_SHARE * self.meter.rate() as f32)

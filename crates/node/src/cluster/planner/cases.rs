@@ -18,6 +18,8 @@ struct Fleet {
     /// In percent of one node. These are shared evenly among whoever owns.
     load: usize,
     data: usize,
+    /// What each node does beside that.
+    for_clients: u16,
     /// Each group's load, which goes to its home. A percent is 100 transactions a second.
     groups: Vec<f32>,
     /// By what share of itself each one's load varies from second to second.
@@ -113,7 +115,7 @@ impl Fleet {
             let (fullness, rate, lateness) = (share(self.data), 100 * u32::from(load), *lateness);
             let workload = Workload {
                 load,
-                busy: load,
+                busy: load + self.for_clients,
                 fullness,
                 rate,
                 groups: share(4096),
@@ -423,4 +425,30 @@ fn a_late_owner_that_was_needed_outlasts_a_lull() {
     assert_eq!(fleet.run(5), 8);
     fleet.load = 8 * 30;
     assert_eq!([30, 40].map(|seconds| fleet.run(seconds)), [8, 7]);
+}
+
+#[test]
+fn an_owner_that_is_needed_changes_places_with_a_late_node_that_has_become_far_steadier() {
+    let stalls = (0..4).map(|node| (node, 200)).collect();
+    let mut fleet = Fleet { load: 4 * 55, stalls, for_clients: 10, ..Fleet::of(8) };
+    assert_eq!((fleet.run(10), fleet.late()), (4, vec![0, 1, 2, 3]));
+    fleet.stalls.extend([(1, 10), (6, 200)]);
+    assert_eq!((fleet.run(60), fleet.late()), (4, vec![0, 2, 3, 6]));
+    let maps = fleet.maps.len();
+    assert_eq!((fleet.run(500), fleet.maps.len()), (4, maps));
+
+    // Without clients, a node looks steady whatever its machine.
+    fleet.for_clients = 0;
+    fleet.stalls.extend([(0, 0), (7, 200)]);
+    assert_eq!((fleet.run(100), fleet.maps.len()), (4, maps));
+}
+
+#[test]
+fn a_late_owners_neighbour_does_not_take_its_place() {
+    let mut fleet = Fleet { load: 16 * 39, ..Fleet::on_machines(64, 4) };
+    fleet.run(10);
+    let late = fleet.owners().first().unwrap().0;
+    fleet.stalls.insert(late, 200);
+    assert_eq!((fleet.run(100), fleet.late()), (16, vec![late]));
+    assert!(fleet.owners().iter().all(|it| it.0 / 4 != late / 4), "{:?}", fleet.maps);
 }

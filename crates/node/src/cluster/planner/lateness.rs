@@ -12,7 +12,7 @@ use super::{
     Trend,
     owners::{Choice, needed},
 };
-use crate::rpc::workload::{Lateness, Workload};
+use crate::rpc::workload::{Lateness, Report, Workload};
 
 /// A node that loses this in most seconds is very late, and makes payments miss their limit. Only that counts if its data would
 /// be cold elsewhere. Likewise among nodes that share a machine: they take turns at waiting for its processors, so only what
@@ -26,6 +26,8 @@ const FEW: usize = 8;
 const STEADY_MILLIS: f32 = 20.0;
 /// It must also be so many times as late as those that would get its work.
 const MARGIN: f32 = 3.0;
+/// A spare's lateness says something of its machine if it does one part in so many of an owner's work.
+const WORKS: u16 = 8;
 /// A cluster with fewer transactions a second has few that meet a stall, and moves nothing for that.
 pub const LEAST_RATE: u32 = 100;
 
@@ -129,7 +131,7 @@ pub fn strike_off(survey: Survey, totals: Totals, trend: &Trend) -> Option<Plan>
         let owners = &*named - &struck;
         let count =
             owners.len() + needed(totals).min(totals.owners).saturating_sub(totals.owners - struck.len());
-        *named = Choice { nodes: stay.chain(spares).collect(), owners }.resize(count).owners;
+        *named = Choice::new(survey, &layout.late, stay.chain(spares).collect(), owners).resize(count).owners;
     }
     let nodes = Vec::from_iter(late.iter().map(|(it, millis, ..)| (it.address.clone(), *millis as u16)));
     (!nodes.is_empty())
@@ -155,6 +157,38 @@ pub fn take_back(survey: Survey, totals: Totals, trend: &Trend, rules: Rules) ->
         layout.owners.iter_mut().for_each(|owners| _ = owners.insert(node.id));
     }
     Some(Plan::new(layout, Reason::Needed))
+}
+
+/// Lateness changes by the minute. So where no more can be struck off, the latest owner changes places with one that was.
+pub fn exchange(survey: Survey, trend: &Trend) -> Option<Plan> {
+    let by_lateness = |one: &(_, &Report), other: &(_, &Report)| {
+        one.1.workload.lateness.usual().total_cmp(&other.1.workload.lateness.usual())
+    };
+    let (worst, theirs) =
+        survey.owners_reports().filter(|(it, _)| survey.layout.names(it.id)).max_by(by_lateness)?;
+    // One that has little to do would look steadier than any owner.
+    let is_fit = |(it, report): &(&Candidate, &Report)| {
+        trend.struck_for.get(&it.id).is_some_and(|&seconds| seconds >= PATIENCE)
+            && it.machine() != worst.machine()
+            && report.workload.busy >= theirs.workload.busy / WORKS
+    };
+    let (best, its) = survey.reports().filter(is_fit).min_by(by_lateness)?;
+    let least = if theirs.workload.outgrows_memory { VERY_LATE_MILLIS } else { LATE_ON_AVERAGE };
+    let [theirs, its] = [theirs, its].map(|it| it.workload.lateness);
+    let is_worth_it =
+        theirs.lasting() >= least && theirs.recent() >= MARGIN * its.mean.max(its.reached_in(2));
+    (is_worth_it && trend.settled_for >= RESTS && survey.rate() >= LEAST_RATE).then_some(())?;
+
+    let mut layout = survey.layout.clone();
+    layout.late.remove(&best.id);
+    layout.late.insert(worst.id);
+    if let Some(owners) = &mut layout.owners {
+        owners.remove(&worst.id);
+        owners.insert(best.id);
+    }
+    let [out, into] =
+        [(worst, theirs), (best, its)].map(|(node, it)| (node.address.clone(), it.usual() as u16));
+    Some(Plan::new(layout, Reason::Exchanged { out, into }))
 }
 
 /// Every payment waits for the sequencer. It needs no data, so a spare will do.

@@ -82,26 +82,46 @@ pub fn resize(survey: Survey, totals: Totals, trend: &Trend, rules: Rules) -> Op
     } else {
         return None;
     };
-    let owners = Choice { nodes, owners: kept }.resize(count).spread().owners;
+    let owners = Choice::new(survey, &survey.layout.late, nodes, kept).resize(count).spread().owners;
     (named != Some(&owners))
         .then(|| Plan::new(Layout { owners: Some(owners), ..survey.layout.clone() }, reason))
 }
 
 pub struct Choice<'a> {
-    pub nodes: Vec<&'a Candidate>,
+    nodes: Vec<&'a Candidate>,
     pub owners: BTreeSet<NodeId>,
+    /// Those that have a late node, unless all do. Their other nodes look steady only because they have little to do.
+    late_machines: BTreeSet<&'a str>,
 }
 
-impl Choice<'_> {
-    /// The spare that would make the best owner, and the worst owner. Each comes with the number of other owners on its machine.
+impl<'a> Choice<'a> {
+    pub fn new(
+        survey: Survey<'a>,
+        late: &BTreeSet<NodeId>,
+        nodes: Vec<&'a Candidate>,
+        owners: BTreeSet<NodeId>,
+    ) -> Self {
+        let mut late_machines =
+            BTreeSet::from_iter(late.iter().filter_map(|&id| Some(survey.node(id)?.machine())));
+        if nodes.iter().all(|it| late_machines.contains(it.machine())) {
+            late_machines.clear();
+        }
+        Self { nodes, owners, late_machines }
+    }
+
+    /// The spare that would make the best owner, and the worst owner. Each comes with the number of other owners on its machine,
+    /// where a spare's late machine counts as full.
     fn best_and_worst(&self) -> [Option<(usize, NodeId)>; 2] {
         let mut on_machine = BTreeMap::<&str, usize>::new();
         let (owners, spares): (Vec<&Candidate>, Vec<_>) =
             self.nodes.iter().partition(|it| self.owners.contains(&it.id));
         owners.iter().for_each(|it| *on_machine.entry(it.machine()).or_default() += 1);
         let rank = |it: &Candidate| {
-            let neighbours =
-                on_machine.get(it.machine()).unwrap_or(&0) - usize::from(self.owners.contains(&it.id));
+            let owns = self.owners.contains(&it.id);
+            let mut neighbours = on_machine.get(it.machine()).unwrap_or(&0) - usize::from(owns);
+            if !owns && self.late_machines.contains(it.machine()) {
+                neighbours += self.nodes.len();
+            }
             (neighbours, it.unsteadiness(), Reverse(it.workload().map(|it| it.groups)), it.id)
         };
         let ends = [spares.into_iter().map(rank).min(), owners.into_iter().map(rank).max()];
