@@ -48,7 +48,7 @@ pub use form::fill;
 use host::{Debts, Host, Stream, TenantThreads};
 pub use listener::{Heard, Interest, Listener};
 pub use lobby::Arrival;
-pub use registry::{Inquiry, Report};
+pub use registry::{Inquiry, Report, Work};
 pub use roles::Revocations;
 pub use roles::{CLUSTER_DATABASE, ROLES_DATABASE, RoleId};
 pub use room::{UNCOUNTED_BYTES, count_answers, no_room, tie_answers};
@@ -232,6 +232,10 @@ impl Front {
 
     pub fn totals(&self) -> &totals::Totals {
         &self.registry.totals
+    }
+
+    pub fn occupations(&self) -> &waits::Occupations {
+        &self.registry.occupations
     }
 
     pub fn waits(&self) -> &waits::Waits {

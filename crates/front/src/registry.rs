@@ -38,6 +38,7 @@ pub struct Registry {
     pub is_standby: std::sync::atomic::AtomicBool,
     left: Notify,
     pub waits: crate::waits::Waits,
+    pub occupations: crate::waits::Occupations,
     pub statistics: crate::statistics::Statistics,
     pub totals: Totals,
 }
@@ -192,6 +193,11 @@ pub enum Inquiry {
         among: Option<Vec<String>>,
     },
     Dropped(Vec<String>),
+    /// What is being done for the statements of these processes. From format 14.
+    Work {
+        role: Option<RoleId>,
+        processes: BTreeSet<u32>,
+    },
 }
 
 /// The answer to an [`Inquiry`], with only the part that it asked for.
@@ -209,6 +215,16 @@ pub struct Report {
     pub totals: ByDatabase,
     /// Those that were taken on this node. With each that is still held comes what its session waits for.
     pub holds: Vec<(Hold, Option<Vec<Hold>>)>,
+    /// Format 13 has no room for this, so it travels in a reply of its own.
+    #[serde(skip)]
+    pub work: Option<Box<Work>>,
+}
+
+/// By process: the databases that this node's sessions are using, and what it does as an owner.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Work {
+    pub databases: Vec<(u32, String)>,
+    pub occupations: Vec<(u32, sql::Occupation)>,
 }
 
 /// The part of a statement that `pg_stat_activity` shows.
@@ -245,6 +261,7 @@ impl Registry {
             is_standby: false.into(),
             left: Notify::new(),
             waits: Default::default(),
+            occupations: Default::default(),
             statistics: Default::default(),
             totals: Totals::default(),
         }
@@ -406,6 +423,7 @@ impl Registry {
                 let node = role.is_none().then(|| node.clone());
                 let describe = |line: Arc<Line>| {
                     let mut activity = Activity { node: node.clone(), ..line.activity.lock().clone() };
+                    activity.using = String::new();
                     activity.locks = line.locks.lock().granted();
                     // The scanner knows statements about roles, but not those inside DO or EXPLAIN, or behind a typo.
                     if activity.query.to_ascii_lowercase().contains("password") {
@@ -414,6 +432,20 @@ impl Registry {
                     activity
                 };
                 report.sessions = lines.into_iter().map(describe).collect();
+            }
+            Inquiry::Work { role, processes } => {
+                let lines =
+                    processes.iter().filter_map(|it| seated.lines.get(it)).filter(|it| is_of(it, role));
+                let lines = Vec::from_iter(lines.cloned());
+                drop(seated);
+                let using = |line: Arc<Line>| {
+                    let activity = line.activity.lock();
+                    let is_using = activity.state == SessionState::Active && !activity.using.is_empty();
+                    is_using.then(|| (line.process, activity.using.clone()))
+                };
+                let databases = lines.into_iter().filter_map(using).collect();
+                report.work =
+                    Some(Box::new(Work { databases, occupations: self.occupations.among(processes) }));
             }
             Inquiry::Usage { role, resets } => {
                 drop(seated);

@@ -4,7 +4,7 @@
 //! share one that names none, so that a statement's sums are right. As in PostgreSQL, the templates that were called
 //! least are forgotten when there are too many. `pg_stat_statements_info` counts both.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use host::Map;
 use parking_lot::Mutex;
@@ -18,7 +18,7 @@ use crate::{
 /// A template takes up to a kilobyte.
 const TEMPLATES_OF_ROLE: usize = 500;
 const TEMPLATES_OF_NODE: usize = 5000;
-/// Each takes some 60 bytes. Beyond this many, only a template's first database gets one.
+/// Each takes some 90 bytes. Beyond this many, only a template's first database gets one.
 const ROWS_OF_NODE: usize = 20_000;
 
 /// A name and an identity.
@@ -53,6 +53,8 @@ struct Template {
 pub struct Sent {
     pub at: host::Instant,
     pub statements: Vec<(Arc<str>, Arc<str>)>,
+    /// It is a COMMIT that came alone, and has no answer.
+    pub is_commit: bool,
 }
 
 fn is_of(role: &Option<RoleId>, (name, identity): &Role) -> bool {
@@ -92,7 +94,7 @@ impl State {
 }
 
 impl Statistics {
-    pub fn record(&self, role: Role, database: Arc<str>, template: &str, time: Duration, rows: u64) {
+    pub fn record(&self, role: Role, database: Arc<str>, template: &str, totals: Totals) {
         let (mut database, query) = (Some(database), shown(template));
         let id = (node_hash(query) ^ template.len() as u64) as i64;
         let state = &mut *self.0.lock();
@@ -107,7 +109,6 @@ impl Statistics {
             (database, own.losses) = (None, own.losses + 1);
         }
         state.rows += usize::from(!known.contains_key(&database));
-        let totals = Totals { calls: 1, rows, times: [time.as_secs_f64() * 1000.0; 3] };
         known.entry(database).and_modify(|sum| sum.add(totals)).or_insert(totals);
     }
 
@@ -151,7 +152,12 @@ mod tests {
                 let role = (format!("r{}", call % roles).into(), String::new());
                 let (database, template) =
                     (format!("m{}", call % databases), format!("q{}", call % templates));
-                statistics.record(role, database.into(), &template, Duration::ZERO, 1);
+                statistics.record(
+                    role,
+                    database.into(),
+                    &template,
+                    Totals::of_call(Default::default(), None, 1, 1),
+                );
             }
             let (usage, losses) = statistics.list(&None);
             let rows = Vec::from_iter(usage.iter().flat_map(|usage| &usage.by_database));

@@ -7,6 +7,7 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use sql::Occupation;
 
 /// PostgreSQL's `deadlock_timeout`.
 pub const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -91,6 +92,34 @@ impl LockWait {
 
 #[derive(Default)]
 pub struct Waits(Mutex<BTreeMap<u64, LockWait>>);
+
+/// The slow things that this node does for sessions' statements, and how many of each, by process.
+#[derive(Default)]
+pub struct Occupations(Mutex<BTreeMap<(u32, Occupation), usize>>);
+
+/// Shows one of them, until it is dropped.
+pub struct Occupied<'a>(&'a Occupations, (u32, Occupation));
+
+impl Occupations {
+    pub fn begin(&self, process: u32, occupation: Occupation) -> Occupied<'_> {
+        *self.0.lock().entry((process, occupation)).or_default() += 1;
+        Occupied(self, (process, occupation))
+    }
+
+    pub(crate) fn among(&self, processes: &BTreeSet<u32>) -> Vec<(u32, Occupation)> {
+        self.0.lock().keys().filter(|(process, _)| processes.contains(process)).copied().collect()
+    }
+}
+
+impl Drop for Occupied<'_> {
+    fn drop(&mut self) {
+        let mut all = self.0.0.lock();
+        match all.get_mut(&self.1) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = all.remove(&self.1),
+        }
+    }
+}
 
 /// Shows one wait, until it is dropped.
 pub struct Waiting<'a>(&'a Waits, u64);

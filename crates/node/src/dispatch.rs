@@ -142,6 +142,9 @@ impl Handler for Incarnation {
                     ..Default::default()
                 })))
             }),
+            Request::Sessions(inquiry @ front::Inquiry::Work { .. }) => Box::pin(async move {
+                plain(Ok(Reply::Work(self.shared.front.answer(&inquiry).work.unwrap_or_default())))
+            }),
             Request::Sessions(inquiry) => {
                 Box::pin(async move { plain(Ok(Reply::Sessions(self.shared.front.answer(&inquiry)))) })
             }

@@ -38,8 +38,8 @@ pub struct Answer {
     pub searches: Box<[crate::locks::Searched]>,
     /// Only its database's owner needs this.
     pub guarded: Option<Box<crate::locks::Guarded>>,
-    /// For an EXPLAIN: the pages that its database had to fetch meanwhile, and the time spent waiting for them.
-    pub fetched: Option<Box<(u64, std::time::Duration)>>,
+    /// For an EXPLAIN, and for the first of statements that are [timed](crate::View::is_timed).
+    pub spent: Option<Box<crate::Spent>>,
     /// The counters of sequences that it read as its version has them.
     pub(crate) read: Option<Box<crate::sequence::readings::Positions>>,
     /// Each row is its length as a big-endian u32, then its fields.
@@ -151,7 +151,7 @@ impl Answer {
             locks: Box::default(),
             searches: Box::default(),
             guarded: None,
-            fetched: None,
+            spent: None,
             read: None,
             rows: Bytes::new(),
         }

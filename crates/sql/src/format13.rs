@@ -14,7 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use values::{Level, Notice, Phase, Question, SqlError, SqlState, Wants};
 
 use crate::{
-    Answer, Column, Command, CurrentValues, Description, Effects, Statement, View,
+    Answer, Column, Command, CurrentValues, Description, Effects, Spent, Statement, View,
     across::Header,
     asking::{Attention, Client, Sender},
     database::{COMMIT, PROBE},
@@ -174,10 +174,18 @@ struct Layout<'a> {
     listed_rows: Cow<'a, [u64]>,
     locks: Vec<Lock>,
     notices: Cow<'a, [Notice]>,
-    fetched: Cow<'a, Option<Box<(u64, Duration)>>>,
+    spent: Measured,
     drew: Cow<'a, Option<CurrentValues>>,
     read: Cow<'a, Option<Box<Positions>>>,
     rows: Cow<'a, Bytes>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Measured {
+    None,
+    Pages(u64, Duration),
+    /// From format 14.
+    All(Box<Spent>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -245,7 +253,11 @@ impl Serialize for Answer {
             listed_rows: Cow::Borrowed(&answer.listed_rows),
             locks: spelt_locks(&answer.locks, if is_spelt { &answer.searches } else { &[] }),
             notices: Cow::Borrowed(&old.notices),
-            fetched: Cow::Borrowed(&answer.fetched),
+            spent: match answer.spent.as_deref() {
+                None => Measured::None,
+                Some(spent) if is_active() => Measured::Pages(spent.pages, spent.on_pages),
+                Some(spent) => Measured::All(Box::new(*spent)),
+            },
             drew: Cow::Borrowed(&old.drew),
             read: Cow::Borrowed(&answer.read),
             rows: Cow::Borrowed(&answer.rows),
@@ -296,7 +308,13 @@ impl<'de> Deserialize<'de> for Answer {
             locks,
             searches,
             guarded: None,
-            fetched: it.fetched.into_owned(),
+            spent: match it.spent {
+                Measured::None => None,
+                Measured::Pages(pages, on_pages) => {
+                    Some(Box::new(Spent { pages, on_pages, ..Spent::default() }))
+                }
+                Measured::All(spent) => Some(spent),
+            },
             read: it.read.into_owned(),
             rows,
         })

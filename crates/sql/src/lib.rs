@@ -106,9 +106,9 @@ pub use statement::{
 };
 pub use stored::check_reserved_prefix;
 pub use system::{
-    Activity, DatabaseDetails, ListedDatabases, ListedLock, ListedRole, SERVER_VERSION_NUMBER, SessionState,
-    Sessions, Signal,
+    Activity, DatabaseDetails, ListedDatabases, ListedLock, ListedRole, Occupation, SERVER_VERSION_NUMBER,
+    SessionState, Sessions, Signal,
     totals::DatabaseTotals,
-    usage::{Totals, Usage},
+    usage::{Spent, Totals, Usage},
 };
 pub use view::View;

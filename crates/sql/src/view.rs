@@ -24,6 +24,8 @@ crate::tagged! {
         pub stays_open: bool,
         /// The copies of shared databases that its brought rows are from.
         pub copies_read: Vec<crate::across::CopyRead>,
+        /// The session counts its statements, and wants to hear what this one [spends](crate::Spent).
+        pub is_timed: bool,
     }
 }
 
@@ -40,6 +42,7 @@ impl View {
             heard: 0,
             stays_open: false,
             copies_read: Vec::new(),
+            is_timed: false,
         };
         &BLANK
     }

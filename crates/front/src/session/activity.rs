@@ -1,10 +1,14 @@
 //! What `pg_stat_activity` shows of this session, and this session's own queries of it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::FutureExt;
 use sql::{
-    Activity, Answer, SessionState, Sessions, Signal, Statement,
+    Activity, Answer, Occupation, SessionState, Sessions, Signal, Spent, Statement, Totals,
     scan::{Control, Query, Scanned},
 };
 use tokio::sync::MutexGuard;
@@ -13,7 +17,7 @@ use values::{Result, SqlError, SqlState};
 use super::{Session, pending::Reply, transaction::Status};
 use crate::statistics::Sent;
 use crate::{
-    Backend,
+    Backend, Outcome, Routed,
     limits::Limit,
     registry::{Inquiry, Report, shown},
     roles::{Role, RoleId},
@@ -36,16 +40,25 @@ impl<B: Backend> Session<'_, B> {
             return;
         }
         let now = self.received_at();
-        self.show_active(text, now);
+        self.show_active(text, now, None);
     }
 
-    pub(super) fn show_active(&self, text: &str, now: i64) {
+    pub(super) fn show_active(&self, text: &str, now: i64, sent: Option<&Routed>) {
         let mut activity = self.seat.line.activity.lock();
         (activity.state, activity.state_changed) = (SessionState::Active, now);
         activity.query_started = Some(now);
         activity.transaction_started.get_or_insert(now);
         activity.query.clear();
         activity.query.push_str(shown(text));
+        activity.using.clear();
+        activity.using.extend(sent.map(|it| &*it.database));
+    }
+
+    /// For as long as a call to the backend lasts.
+    pub(super) fn show_using(&self, database: Option<&Arc<str>>) {
+        let using = &mut self.seat.line.activity.lock().using;
+        using.clear();
+        using.extend(database.map(|it| &**it));
     }
 
     pub(super) fn show_idle(&self) {
@@ -80,21 +93,40 @@ impl<B: Backend> Session<'_, B> {
         }
     }
 
-    pub(super) fn track(&mut self, statements: &[crate::Routed]) {
-        let statements =
-            statements.iter().map(|it| (it.database.clone(), it.statement.template.clone())).collect();
-        self.pending.tracked = Some(Box::new(Sent { at: self.front.host.now(), statements }));
+    /// With no statements, it is a COMMIT's turn.
+    pub(super) fn track(&mut self, routed: &mut [Routed]) {
+        let mut statements = Vec::with_capacity(routed.len());
+        for Routed { database, statement, .. } in &mut *routed {
+            statements.push((database.clone(), statement.template.clone()));
+            if statement.sender.sends_views {
+                Arc::make_mut(statement.sender.view.get_or_insert_default()).is_timed = true;
+            }
+        }
+        let is_commit = routed.is_empty();
+        if is_commit {
+            statements.extend(self.used.last.clone().map(|database| (database, "COMMIT".into())));
+        }
+        self.pending.tracked = Some(Box::new(Sent { at: self.front.host.now(), statements, is_commit }));
     }
 
     /// Statements that went together share the time equally, since only their owners could tell them apart.
-    pub(super) fn record_usage(&self, sent: Sent, answers: &[sql::Answer]) {
-        let (line, time) =
-            (&self.seat.line, (self.front.host.now() - sent.at) / sent.statements.len().max(1) as u32);
-        for ((database, template), answer) in sent.statements.into_iter().zip(answers) {
+    pub(super) fn record_usage(&self, sent: Sent, Outcome { answers, error, .. }: &Outcome) {
+        let (line, time, among) = (&self.seat.line, self.front.host.now() - sent.at, sent.statements.len());
+        let sum =
+            |of: fn(&Spent) -> Duration| answers.iter().filter_map(|it| it.spent.as_deref()).map(of).sum();
+        let spent = (!sql::format13::is_active())
+            .then(|| [sum(|it| it.on_processor), sum(|it| it.on_locks), sum(|it| it.on_pages)]);
+        let rows = answers.iter().map(|it| it.count).chain((sent.is_commit && error.is_none()).then_some(0));
+        for ((database, template), rows) in sent.statements.into_iter().zip(rows) {
             // The others are our own, about roles and the like.
             if !database.starts_with("pg_") {
                 let role = (line.role.clone(), line.identity.clone());
-                self.front.registry.statistics.record(role, database, &template, time, answer.count);
+                self.front.registry.statistics.record(
+                    role,
+                    database,
+                    &template,
+                    Totals::of_call(time, spent, among, rows),
+                );
             }
         }
     }
@@ -133,7 +165,11 @@ impl<B: Backend> Session<'_, B> {
         if query.names.lists_sessions || query.names.lists_usage || query.names.lists_totals {
             turn = self.await_turn_to_list(&own_role).await?;
         }
-        let visible = if query.names.lists_sessions { self.list_sessions(query).await } else { Vec::new() };
+        let mut visible = Vec::new();
+        if query.names.lists_sessions {
+            visible = self.list_sessions(query).await;
+            self.add_work(&mut visible).boxed().await;
+        }
         let (mut usage, mut usage_losses) = (Vec::new(), 0);
         if query.names.lists_usage {
             for report in
@@ -280,6 +316,32 @@ impl<B: Backend> Session<'_, B> {
             }
         }
         visible.into_values().collect()
+    }
+
+    /// For sessions in the order of their processes.
+    async fn add_work(&mut self, sessions: &mut [Activity]) {
+        let others = sessions.iter().filter(|it| it.state == SessionState::Active).map(|it| it.process);
+        let processes = BTreeSet::from_iter(others.filter(|&process| process != self.seat.process));
+        if processes.is_empty() || sql::format13::is_active() {
+            return;
+        }
+        let inquiry = Inquiry::Work { role: self.only_role_seen(), processes };
+        let (mut databases, mut occupations) = (BTreeMap::new(), BTreeSet::new());
+        for work in self.front.inquire(&mut self.backend, inquiry).await.into_iter().filter_map(|it| it?.work)
+        {
+            databases.extend(work.databases);
+            occupations.extend(work.occupations);
+        }
+        let occupations = BTreeMap::from_iter(occupations);
+        for session in sessions {
+            let Some(database) = databases.remove(&session.process) else { continue };
+            session.occupation =
+                Some(occupations.get(&session.process).copied().unwrap_or(Occupation::Bucket));
+            // The others are our own, about roles and the like.
+            if !database.starts_with("pg_") {
+                session.using = database;
+            }
+        }
     }
 
     async fn ask_all_nodes(&mut self, inquiry: Inquiry) -> Vec<Report> {

@@ -124,14 +124,14 @@ impl<B: Backend> Session<'_, B> {
                 input = link.receive_once(has_waited, || self.backend.begin_request()) => input?,
             };
             let began = front.host.now();
-            let Some(Plain { statements, time, bytes, has_form }) =
+            let Some(Plain { mut statements, time, bytes, has_form }) =
                 self.read_in_turn(input, &mut script, began)
             else {
                 break;
             };
             let is_tracked = self.settings.current.tracks_statements;
             if is_tracked {
-                self.track(&statements);
+                self.track(&mut statements);
             }
             let is_lent = has_form && !is_tracked;
             let direct = is_lent
@@ -189,7 +189,7 @@ impl<B: Backend> Session<'_, B> {
                 }
             };
             if is_tracked && let Some(sent) = self.pending.tracked.take() {
-                self.record_usage(*sent, &outcome.answers);
+                self.record_usage(*sent, &outcome);
             }
             let is_resized = self.follow(&mut script, outcome)?;
             link.consume(bytes);

@@ -466,7 +466,7 @@ impl<B: Backend> Session<'_, B> {
         if answer.command == sql::Command::Explain
             && let Some(sent) = self.block.analyzing_since.take()
         {
-            let (pages, waited) = answer.fetched.as_deref().copied().unwrap_or_default();
+            let (pages, waited) = answer.spent.as_ref().map(|it| (it.pages, it.on_pages)).unwrap_or_default();
             answer.add_measurements(pages, waited, self.front.host.now() - sent);
         }
         if let Some(Fetch { prepared, is_untyped: true, .. }) = &fetch {

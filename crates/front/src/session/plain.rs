@@ -184,7 +184,7 @@ impl<'r, B: Backend> Reader<'r, '_, B> {
             }
         }
         if self.plain.statements.len() > before {
-            self.session.show_active(text, self.now);
+            self.session.show_active(text, self.now, self.plain.statements.last());
         }
         Some(())
     }
@@ -267,7 +267,7 @@ impl<'r, B: Backend> Reader<'r, '_, B> {
         gap.fetch = (is_untyped || limit.is_some()).then(|| {
             Box::new(Fetch { portal: Default::default(), limit, prepared: prepared.clone(), is_untyped })
         });
-        self.session.show_active(&prepared.shown, self.now);
+        self.session.show_active(&prepared.shown, self.now, self.plain.statements.last());
         Some(())
     }
 

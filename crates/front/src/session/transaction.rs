@@ -246,8 +246,9 @@ impl<B: Backend> Session<'_, B> {
         batch.time = self.block.sent_time.and(batch.time.limit());
         self.block.sent_time = batch.time;
         if self.settings.current.tracks_statements {
-            self.track(&batch.statements);
+            self.track(&mut batch.statements);
         }
+        self.show_using(batch.statements.last().map(|it| &it.database).or(self.used.last.as_ref()));
         batch
     }
 
@@ -535,6 +536,7 @@ impl<B: Backend> Session<'_, B> {
     /// Gives the errors of [`Session::fill_gaps`], as do its callers.
     fn take_outcome(&mut self, outcome: Outcome) -> Result<Option<SqlError>> {
         self.waited = true;
+        self.show_using(None);
         self.begin_turn();
         if outcome.error.as_ref().is_some_and(may_have_committed) {
             self.report_changes("unknown");
@@ -547,7 +549,7 @@ impl<B: Backend> Session<'_, B> {
             self.renew_cancel();
         }
         if let Some(sent) = self.pending.tracked.take() {
-            self.record_usage(*sent, &outcome.answers);
+            self.record_usage(*sent, &outcome);
         }
         let filled = self.fill_gaps(outcome);
         self.count_replies();

@@ -75,6 +75,7 @@ impl<B: Backend> Session<'_, B> {
             heard: self.block.cursors_heard,
             stays_open,
             copies_read: statement.copies_read().into(),
+            is_timed: false,
         };
         view.tables_in_use.sort_unstable();
         view.tables_in_use.dedup();

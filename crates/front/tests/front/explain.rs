@@ -51,6 +51,23 @@ async fn tracked_statements_are_counted_by_their_templates_and_only_so_many() {
 }
 
 #[tokio::test]
+async fn every_format_has_the_rows_of_each_scan() {
+    let (_server, mut wire) = Server::with_table().await;
+    wire.check("Q INSERT INTO t SELECT generate_series(1, 7)", "C(INSERT 0 7) Z(I)").await;
+    for (format, label) in [
+        ("TEXT", "actual rows="),
+        ("JSON", "\"Actual Rows\": "),
+        ("XML", "<Actual-Rows>"),
+        ("YAML", "Actual Rows: "),
+    ] {
+        wire.send(&format!("Q EXPLAIN (ANALYZE, FORMAT {format}) SELECT * FROM t WHERE a % 2 = 0")).await;
+        let reply = wire.receive_until_ready(1).await;
+        let counts = Vec::from_iter(reply.split(label).skip(1).map(|rest| &rest[..1]));
+        assert_eq!(counts, ["3", "7"], "{reply}");
+    }
+}
+
+#[tokio::test]
 async fn what_analyze_measures_is_inside_the_one_document() {
     let (_server, mut wire) = Server::with_table().await;
     let mut document = async |format: &str, oid: u32| {

@@ -662,6 +662,7 @@ impl Backend for Client {
             .await?
         {
             Reply::Sessions(report) => Some(report),
+            Reply::Work(work) => Some(Report { work: Some(work), ..Report::default() }),
             _ => None,
         };
         let is_for_owners = matches!(inquiry, Inquiry::HeldAtOwners(_));

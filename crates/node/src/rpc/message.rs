@@ -550,6 +550,8 @@ pub enum Reply {
     Scanned(Proven<Box<Scanned>>),
     /// A version's stamp, and its pages unless the caller has them. `None` if the database is not shared.
     Shared(Option<Proven<(Timestamp, Option<bytes::Bytes>)>>),
+    /// From format 14.
+    Work(Box<front::Work>),
 }
 
 impl Reply {

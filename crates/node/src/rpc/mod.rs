@@ -30,6 +30,7 @@ pub mod relay;
 pub mod secure;
 pub mod server;
 pub mod shipping;
+pub mod spending;
 pub mod status;
 pub mod testimony;
 mod witness;

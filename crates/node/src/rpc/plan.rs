@@ -13,6 +13,8 @@ use sql::{
 };
 use values::SqlError;
 
+use super::spending::Spending;
+
 /// Names a held lock, a pinned version or a running transaction. Drawn at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Token(pub u64);
@@ -110,6 +112,8 @@ pub struct Part {
     pub interactive: Option<Token>,
     /// For a pin that it leaves.
     pub claim: Option<Claim>,
+    #[serde(skip)]
+    pub spending: Spending,
 }
 
 impl Part {
@@ -126,6 +130,14 @@ impl Part {
             terms,
             interactive,
             claim,
+            spending: Spending::default(),
+        }
+    }
+
+    /// Notes what it has spent, if its session wants to know.
+    pub fn spend(&self, change: impl FnOnce(&mut sql::Spent)) {
+        if self.statements.first().and_then(|it| it.sender.view.as_ref()).is_some_and(|it| it.is_timed) {
+            self.spending.change(change);
         }
     }
 

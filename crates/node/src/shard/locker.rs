@@ -215,7 +215,10 @@ impl Locker {
         }
         let (lock, tip) = self.lock(shard, job, wait).await?;
         let executed = match job.adopt(shard, &tip) {
-            Some(executed) => executed,
+            Some(mut executed) => {
+                job.part.spending.report(&mut executed.ran.results.answers);
+                executed
+            }
             None => {
                 let ran =
                     self.runner.run_in_place(shard, &tip.state, &job.part, job.goal, &mut job.effort).await?;
@@ -240,7 +243,7 @@ impl Locker {
         let (part, goal) = (&job.part.clone(), job.goal);
         let mut ran = self.runner.run_in_place(shard, &tip.state, part, goal, &mut job.effort).await;
         while let Err(Refusal::Unready(Need::Pages(miss))) = ran {
-            self.runner.fetch(shard, &tip.state, *miss, &mut job.effort).await?;
+            self.runner.fetch(shard, &tip.state, *miss, Some(part), &mut job.effort).await?;
             ran = self.runner.run_in_place(shard, &tip.state, part, goal, &mut job.effort).await;
         }
         if job.needs_thread() {
@@ -333,7 +336,11 @@ impl Locker {
             }
             false => None,
         };
+        // Any other holder is done in microseconds.
+        let _shown =
+            shard.lock.slow_write().map(|_| self.runner.show(&job.part, sql::Occupation::DatabaseLock));
         let (lock, now) = (shard.lock(&self.host, wait).await?, self.host.now());
+        job.part.spend(|spent| spent.on_locks += now - began);
         job.waited += now - began;
         if now - began >= LEAST_COUNTED_WAIT {
             self.shared.metrics.waited(Awaited::Lock, now - began);

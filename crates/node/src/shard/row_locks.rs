@@ -22,6 +22,7 @@ use std::{
         Arc, Weak,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
+    time::Duration,
 };
 
 use host::{Instant, Map, Set};
@@ -34,7 +35,7 @@ use sql::{
 use tokio::sync::Notify;
 
 use super::past_holders::PastHolders;
-use crate::rpc::plan::{Bequest, Claim, Granted, Token};
+use crate::rpc::plan::{Bequest, Claim, Granted, Part, Token};
 
 /// So many of those in a waiter's way are named.
 const MOST_BLOCKERS: usize = 32;
@@ -187,6 +188,8 @@ pub struct Holder {
     /// Its earlier steps have lost their locks here, so it may now wait out of its client's order.
     pub has_lost_locks: AtomicBool,
     is_broken: AtomicBool,
+    /// How long it has waited since it last told its session. A step that has waited is often sent again.
+    pub waited: Mutex<Duration>,
 }
 
 pub enum Asked {
@@ -260,6 +263,7 @@ impl RowLocks {
                 holds_since,
                 written_by_others,
                 is_interrupted,
+                waited: Mutex::default(),
                 has_lost_locks: AtomicBool::default(),
                 is_broken,
             });
@@ -314,6 +318,10 @@ fn is_held(queue: &[Entry], by: Claimant, mode: Mode) -> bool {
 }
 
 impl Holder {
+    pub fn report_waits(&self, part: &Part) {
+        part.spend(|spent| spent.on_locks += std::mem::take(&mut *self.waited.lock()));
+    }
+
     pub fn ask(&self, by: Claimant, wanted @ &Wanted { target, mode, .. }: &Wanted, step: usize) -> Asked {
         let State { queues, holders, waits, .. } = &mut *self.locks.state.lock();
         let queue = queues.entry(target).or_insert_with(|| Vec::with_capacity(1));

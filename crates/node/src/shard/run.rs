@@ -11,7 +11,7 @@ use host::{Debts, Host, POLL_EVERY, Thread};
 use pages::{Difference, Held, Image, Miss, OnMiss, PageError, Spill};
 use parking_lot::Mutex;
 use sql::{
-    Description, Drawn, Engine, Progress, RunOptions, Statement, Stop,
+    Description, Drawn, Engine, Occupation, Progress, RunOptions, Statement, Stop,
     locks::{Footprint, Wanted},
 };
 use values::{SqlError, SqlState};
@@ -268,11 +268,13 @@ impl Runner {
         loop {
             match self.attempt(shard, image, part, goal, effort).await {
                 Err(Refusal::Unready(Need::Pages(miss))) => {
-                    Box::pin(self.fetch(shard, image, *miss, effort)).await?
+                    Box::pin(self.fetch(shard, image, *miss, Some(part), effort)).await?
                 }
                 Err(Refusal::Unready(Need::Row)) => {
                     let passing = effort.passing.as_mut().expect("it has met the row's lock");
+                    let began = self.host.now();
                     Box::pin(passing.wait(&self.lock_waits, shard, part)).await?;
+                    part.spend(|spent| spent.on_locks += self.host.now() - began);
                 }
                 // It has lost its thread. The pool's own loop keeps its time on record between turns, without which
                 // a crowd would go on taking threads from each other.
@@ -326,7 +328,9 @@ impl Runner {
                 options,
             )
         });
-        self.count(shard, part, goal, performed.as_ref().ok(), self.host.now() - began);
+        let took = self.host.now() - began;
+        self.count(shard, part, goal, performed.as_ref().ok(), took);
+        part.spend(|spent| spent.on_processor += took);
         self.conclude(shard, part, goal, performed, effort).await
     }
 
@@ -346,7 +350,9 @@ impl Runner {
         let ran = merged.as_ref().map(|it| Ran::of_image(it.image.clone(), round));
         self.count(shard, first, Goal::Commit, ran.as_ref(), now - began);
         let sql::Merged { mut transactions, have_run_twice, .. } = merged?;
-        for (answers, _) in &mut transactions {
+        for ((answers, _), part) in transactions.iter_mut().zip(parts) {
+            part.spend(|spent| spent.on_processor += (now - began) / count as u32);
+            part.spending.report(answers);
             count_answers(answers, &front.transit, first.tenant()).ok()?;
         }
         Some(Merged { transactions, change: ran?.change(image), have_run_twice })
@@ -426,7 +432,7 @@ impl Runner {
             match answered {
                 Ok(answer) => return Ok(answer),
                 Err(Stop::OverBudget) if !effort.long => effort.long = true,
-                Err(Stop::Miss(miss)) => self.fetch(shard, image, miss, effort).await?,
+                Err(Stop::Miss(miss)) => self.fetch(shard, image, miss, None, effort).await?,
                 Err(Stop::Unreadable(error)) if effort.is_on_the_past => return Err(effort.lose(error)),
                 Err(Stop::Unreadable(error)) => return Err(self.blame(shard, error).await),
                 Err(Stop::OverLimit(error)) => return Err(Refusal::Failed(error)),
@@ -438,6 +444,11 @@ impl Runner {
         }
     }
 
+    /// In `pg_stat_activity`, until the result is dropped.
+    pub fn show(&self, part: &Part, occupation: Occupation) -> front::waits::Occupied<'_> {
+        self.shared.front.occupations().begin(part.terms.process, occupation)
+    }
+
     pub async fn await_thread(&self, tenant: &Arc<str>) -> Thread {
         self.shared.front.threads.reserve(tenant).await
     }
@@ -447,6 +458,7 @@ impl Runner {
         shard: &Shard,
         image: &Image,
         miss: Miss,
+        part: Option<&Part>,
         effort: &mut Effort,
     ) -> Result<(), Refusal> {
         // A cold write can fetch for seconds, and after a handover it could only be refused at the end of them.
@@ -455,9 +467,12 @@ impl Runner {
         }
         effort.misses += 1;
         effort.long |= effort.misses > INLINE_MISSES || effort.held.is_full();
+        let _shown = part.map(|part| self.show(part, Occupation::Pages));
         let began = self.host.now();
         let fetched = self.health.within_deadline(image.fetch(miss, &mut effort.held)).await;
-        self.shared.metrics.waited(Awaited::Page, self.host.now() - began);
+        let waited = self.host.now() - began;
+        part.inspect(|part| part.spend(|spent| spent.on_pages += waited));
+        self.shared.metrics.waited(Awaited::Page, waited);
         match fetched? {
             Ok(()) => Ok(()),
             Err(error) if effort.is_on_the_past => Err(effort.lose(error)),
@@ -517,6 +532,7 @@ impl Runner {
                     }
                 }
                 ran.report_effects(part, goal);
+                part.spending.report(&mut ran.results.answers);
                 // The answers' memory is counted now, while a refusal can still say that nothing was committed.
                 let Results { answers, revised, unanswered, error: _ } = &mut ran.results;
                 let unanswered = unanswered.as_deref_mut().map(std::slice::from_mut);
@@ -553,6 +569,7 @@ impl Runner {
         goal: Goal,
         effort: &mut Effort,
     ) -> Result<Ran, Refusal> {
+        let _shown = self.show(part, Occupation::Running);
         let thread = match mem::replace(&mut effort.has_had_thread, true) && thread.is_none() {
             true => Some(self.await_thread(part.tenant()).await),
             false => thread,
@@ -567,6 +584,7 @@ impl Runner {
         let (watched, spill) = (progress.clone(), Mutex::new(effort.spill.take()));
         let (moves_table, rights_change) = (effort.moves_table, effort.rights_change.clone());
         let streaming = effort.ground.clone().map(|ground| (ground, self.pins.clone(), self.shared.clone()));
+        let host = self.host.clone();
         let work = move |engine: &Engine, options: RunOptions| {
             let run: Run<'_> = &|image, statements, options| match (&streaming, statements) {
                 (Some((ground, pins, shared)), [only]) => {
@@ -582,17 +600,28 @@ impl Runner {
                 ..options
             };
             let run = || perform(run, engine, &base, &earlier, &whole, options);
-            let (performed, base) = match spill.lock().take() {
+            let readings = || (host.now(), host.thread_time(), base.fetched_so_far().1);
+            let mut before = None;
+            whole.spend(|_| before = Some(readings()));
+            let (performed, ran_on) = match spill.lock().take() {
                 Some(spill) => {
                     spill.during(run).map_err(|error| Stop::OverLimit(sql::cannot_sort(&error).into()))?
                 }
                 None => (run(), base.clone()),
             };
+            if let Some((before, after)) = before.map(|before| (before, readings())) {
+                // The wait for pages is the whole database's.
+                let busy = after.1.saturating_sub(before.1);
+                let waited = (after.2 - before.2).min((after.0 - before.0).saturating_sub(busy));
+                whole.spend(|it| {
+                    (it.on_processor, it.on_pages) = (it.on_processor + busy, it.on_pages + waited)
+                });
+            }
             match performed {
                 Err(Halt::Stopped(stop)) => Err(stop),
                 // Comparing a hundred megabytes of pages would hold a serving thread up too.
                 Ok(ran) if goal == Goal::Commit => Ok(Ok(Ran {
-                    delta: ran.image.as_ref().map(|image| pages.difference(image, &base)),
+                    delta: ran.image.as_ref().map(|image| pages.difference(image, &ran_on)),
                     ..ran
                 })),
                 performed => Ok(performed),

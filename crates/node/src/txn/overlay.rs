@@ -229,6 +229,11 @@ impl Overlays {
             locks::release_undone(holder, part.course.steps, &ran);
         }
         locks::abridge(&mut ran);
+        if let Some(holder) = pin.locks.as_ref().filter(|_| reveal.when_settled || footing != Footing::Newest)
+        {
+            holder.report_waits(part);
+        }
+        part.spending.report(&mut ran.results.answers);
         let has_locked =
             part.course.stops_writers || ran.results.answers.iter().any(|answer| !answer.locks.is_empty());
         if let Some(after) = &ran.image {
@@ -325,7 +330,8 @@ impl Overlays {
         if let Some(answer) = ran.results.answers.last_mut().filter(|it| it.command == sql::Command::Explain)
         {
             let after = image.fetched_so_far();
-            answer.fetched = Some(Box::new((after.0 - before.0, after.1 - before.1)));
+            let spent = answer.spent.get_or_insert_default();
+            (spent.pages, spent.on_pages) = (after.0 - before.0, after.1 - before.1);
         }
         Ok(Some((image, ran)))
     }

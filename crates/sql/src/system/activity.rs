@@ -30,6 +30,22 @@ pub struct Activity {
     /// With the time since which it waits, and the processes that are in its way.
     pub waits_for: Option<(ListedLock, i64, Vec<u32>)>,
     pub locks: BTreeSet<ListedLock>,
+    /// The database that its statement has been sent to, if any, and what is being done about it. Neither goes with a query to
+    /// an owner, where a merchant's functions might see them.
+    #[serde(skip)]
+    pub using: String,
+    #[serde(skip)]
+    pub occupation: Option<Occupation>,
+}
+
+/// What a statement that has been sent to its owners is doing. Of several, the last is shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Occupation {
+    /// No owner is busy with it. Brief work takes microseconds, so it is waiting for its proof or for a takeover.
+    Bucket,
+    Running,
+    Pages,
+    DatabaseLock,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,7 +109,7 @@ impl Sessions {
 
 pub const TABLE: Table = Table {
     name: "pg_stat_activity",
-    columns: "node:text",
+    columns: "node:text query_datname:name",
     rows: |context| context.sessions.iter().flat_map(|sessions| &sessions.visible).map(describe).collect(),
 };
 
@@ -114,7 +130,12 @@ fn describe(session: &Activity) -> Row {
         Some((ListedLock::Rows, ..)) => Some(("Lock", "transactionid")),
         Some((ListedLock::Table(..), ..)) => Some(("Lock", "relation")),
         Some((ListedLock::Advisory(_), ..)) => Some(("Lock", "advisory")),
-        None => None,
+        None => match session.occupation {
+            Some(Occupation::Bucket) => Some(("IO", "WALWrite")),
+            Some(Occupation::Pages) => Some(("IO", "DataFileRead")),
+            Some(Occupation::DatabaseLock) => Some(("Lock", "object")),
+            Some(Occupation::Running) | None => None,
+        },
     }
     .unzip();
     row![datname: &*session.database, pid: session.process, usename: &*session.role,
@@ -123,7 +144,8 @@ fn describe(session: &Activity) -> Row {
          xact_start: session.transaction_started.map(moment), query_start: session.query_started.map(moment),
          state_change: moment(session.state_changed), wait_event_type: wait_type,
          wait_event: wait, state: state, query: &session.query,
-         backend_type: "client backend", node: session.node.as_deref()]
+         backend_type: "client backend", node: session.node.as_deref(),
+         query_datname: Some(&*session.using).filter(|it| !it.is_empty())]
 }
 
 /// The builtin that takes the list's place in text that is not the client's own. It always fails.

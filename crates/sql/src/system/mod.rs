@@ -34,7 +34,7 @@ use std::borrow::Cow;
 use catalog::postgres;
 use values::Value;
 
-pub use activity::{Activity, HIDDEN_SESSIONS, SessionState, Sessions, Signal};
+pub use activity::{Activity, HIDDEN_SESSIONS, Occupation, SessionState, Sessions, Signal};
 pub use alias::{Alias, class};
 pub use brought::IN_STORED_TEXT;
 pub use databases::{DatabaseDetails, ListedDatabases};

@@ -111,7 +111,9 @@ impl Overlays {
                 Asked::Queued(granted) => {
                     let gives_way = holder.has_lost_locks.load(SeqCst) || wanted.is_before_draw();
                     let wait = self.runner.lock_waits.wait(shard, part, holder, &wanted, &granted, gives_way);
-                    if let Err(error) = Box::pin(wait).await? {
+                    let (began, waited) = (self.host.now(), Box::pin(wait).await?);
+                    *holder.waited.lock() += self.host.now() - began;
+                    if let Err(error) = waited {
                         let may_catch =
                             answers[index].guarded.is_some() && error.state == SqlState::LOCK_NOT_AVAILABLE;
                         return Ok(if may_catch {
