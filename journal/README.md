@@ -143,6 +143,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [Round trips that savepoints and sequences did not need](needless-round-trips.md) | current |
 | sessions | [Notifications are kept in memory, and listeners fetch them](notifications.md) | current |
 | sessions | [One deadline for a request, and one check for a link](one-deadline.md) | current |
+| sessions | [Provisional answers, which an ending vouches for](provisional-answers.md) | current |
 | sessions | [An answer that has not been sent is revised, and precedence is gone](revising-answers.md) | current |
 | sessions | [Row locks that decide only who waits](row-locks.md) | current |
 | sessions | [Savepoints at the owner](savepoints-at-the-owner.md) | current |
@@ -166,6 +167,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [Tools for being on call](tools-for-being-on-call.md) | current |
 | operations | [`verify` and `export` write nothing to the bucket](verify-and-export.md) | current |
 | operations | [Watching a cluster, and restarting it in turn](watching-and-restarting.md) | current |
+| operations | [Owners tell a session what its statements have spent](why-a-statement-is-slow.md) | current |
 | speed | [A node schedules its own tasks, and each database's writes have one lane](a-scheduler-of-our-own.md) | current |
 | speed | [Plain requests go in batches, and their replies to lent sockets](batches-and-lent-sockets.md) | current |
 | speed | [Less work round SQLite for each statement](compiled-plans.md) | current |

@@ -343,6 +343,19 @@ pub trait Transaction: Send + 'static {
         cancel: &Cancel,
     ) -> impl Future<Output = Result<Answer, SqlError>> + Send;
 
+    /// Whether a run with `early_counts` may give any other answer early too.
+    fn allow_provisional(&mut self, _: bool) {}
+
+    /// Whether it has given such answers, and nothing has vouched for them since.
+    fn is_provisional(&self) -> bool {
+        false
+    }
+
+    /// Succeeds once they are known to be true of one moment since it began. A commit does this too.
+    fn vouch(&mut self, _: &Cancel) -> impl Future<Output = Result<(), SqlError>> + Send {
+        async { Ok(()) }
+    }
+
     fn holds_locks(&self) -> bool {
         false
     }

@@ -34,6 +34,7 @@ enum Kind {
 }
 
 pub const READS: &str = "bucketbound.reads";
+const ANSWERS: &str = "bucketbound.answers";
 pub const AS_OF: &str = "bucketbound.as_of";
 /// It is the cluster's, and no session holds it.
 pub const RETENTION: &str = "bucketbound.retention";
@@ -60,6 +61,7 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("autovacuum_naptime", "1min", Kind::Fixed),
     ("autovacuum_vacuum_scale_factor", "0.2", Kind::Fixed),
     ("autovacuum_vacuum_threshold", "50", Kind::Fixed),
+    (ANSWERS, "proven", Kind::Special),
     (AS_OF, "", Kind::Special),
     (READS, "confirmed", Kind::Special),
     (sql::Settings::REPLICA_CHECKS, "on", Kind::Special),
@@ -240,6 +242,7 @@ pub struct Settings {
     pub wish: Option<Arc<Wish>>,
     pub read_only: bool,
     pub reads: Reads,
+    pub wants_provisional: bool,
     /// The moment that statements read, in microseconds since 1970.
     pub as_of: Option<i64>,
     pub tracks_statements: bool,
@@ -273,6 +276,7 @@ impl Settings {
             tracks_statements: false,
             lock_timeout: None,
             reads: Reads::default(),
+            wants_provisional: false,
             as_of: None,
             ever_set: None,
             for_statements: (user != ADMINISTRATOR)
@@ -553,6 +557,14 @@ impl Settings {
             AS_OF => {
                 self.as_of = self.read_moment(value, 0)?;
                 self.as_of.map(|moment| Zone::UTC.spell_moment(moment)).unwrap_or_default()
+            }
+            ANSWERS => {
+                let named = ["proven", "provisional"].into_iter().find(|it| it.eq_ignore_ascii_case(value));
+                let named = named.ok_or_else(|| {
+                    invalid(name, value).with_hint("Available values: proven, provisional.")
+                })?;
+                self.wants_provisional = named == "provisional";
+                named.into()
             }
             READS => {
                 self.reads = value.parse().map_err(|hint: &str| invalid(name, value).with_hint(hint))?;

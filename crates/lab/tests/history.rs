@@ -38,12 +38,18 @@ impl Story {
             end: Duration::from_secs(seconds.1),
             steps: steps.iter().cloned().map(|(action, answer)| Step { action, answer }).collect(),
             outcome,
+            unvouched: 0,
         });
         self
     }
 
     fn interactively(mut self) -> Self {
         self.0.transactions.last_mut().unwrap().style = Style::Stepwise;
+        self
+    }
+
+    fn with_unvouched(mut self, steps: usize) -> Self {
+        self.0.transactions.last_mut().unwrap().unvouched = steps;
         self
     }
 
@@ -195,6 +201,16 @@ fn nobody_may_see_a_write_that_does_not_survive() {
         let written = story().tell((0, 1), outcome, &[append(X)]);
         written.tell((0, 1), RolledBack, &[read(X, &[100])]).shows(&[AbortedRead]);
     }
+}
+
+#[test]
+fn a_provisional_answer_is_judged_once_something_has_vouched_for_it() {
+    let seen = |outcome| {
+        story().tell((0, 1), Refused, &[append(X)]).tell((0, 1), outcome, &[read(X, &[100]), append(Y)])
+    };
+    seen(Refused).with_unvouched(2).passes();
+    seen(Refused).with_unvouched(1).shows(&[AbortedRead]);
+    seen(Unknown).with_unvouched(2).ends_with(Y, &[201]).shows(&[AbortedRead]);
 }
 
 #[test]

@@ -439,6 +439,12 @@ impl Incarnation {
             Task::Window(part, pin) => {
                 Box::pin(self.health.unless_canceled(cancel, self.overlays.window(&shard, &part, pin))).await
             }
+            Task::Prove(pin) => {
+                Box::pin(self.health.unless_canceled(cancel, self.overlays.prove(&shard, pin))).await
+            }
+            Task::AwaitEffect(pin) => {
+                Box::pin(self.health.unless_canceled(cancel, self.overlays.await_effect(&shard, pin))).await
+            }
             Task::Repin { part, pin, anchor, has_written } => {
                 let repinning = Repinning { host: &self.host, pins: &self.pins, past: &self.past };
                 let repin = repinning.repin(&shard, part, pin, anchor, has_written);

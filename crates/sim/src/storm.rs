@@ -197,6 +197,9 @@ pub async fn inflict_faults(cluster: &Cluster) {
     let kinds: Vec<_> = (0..dice.within(1..6)).map(|_| dice.pick(&FAULTS)).collect();
     tracing::info!(?climate, ?kinds, "the storm begins");
     cluster.bucket.set_weather(climate);
+    if dice.chance(0.25) {
+        cluster.workload.take_provisional_answers(50);
+    }
     if !cluster.began_as_standby {
         cluster.workload.start();
     }

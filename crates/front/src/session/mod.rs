@@ -50,6 +50,7 @@ mod portal;
 mod prepared;
 mod presumed;
 pub mod procedure;
+mod provisional;
 mod publications;
 mod replication;
 mod rerun;
@@ -600,6 +601,7 @@ impl<'a, B: Backend> Session<'a, B> {
                 return;
             }
         }
+        self.vouch_before_abort(&error).await;
         self.tell(error.details.as_ref().map_or(&[], |details| &details.notices));
         if std::mem::take(&mut self.call_has_committed) {
             error = procedure::after_commit(error);

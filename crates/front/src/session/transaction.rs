@@ -25,6 +25,7 @@ use super::{
     pending::{Allowance, Batch, Pending, looks_back, sets_sequence},
     portal::State,
     prepared::Prepared,
+    provisional::{unvouched, voids_answers},
     rewind::{may_have_committed, setval_in_doubt},
     savepoint::Savepoint,
     view::Written,
@@ -95,6 +96,8 @@ pub struct Block<T> {
     pub analyzing_since: Option<host::Instant>,
     /// There once a statement has had to run before the end was in sight.
     pub interactive: Option<T>,
+    /// An error has ended that, and nothing could vouch for its [provisional](super::provisional) answers.
+    pub is_unvouched: bool,
     /// It has written to the roles, and may have made the first, which nobody else can see yet.
     pub changes_roles: bool,
     /// The administrator may have taken a right away in it, or lowered a limit.
@@ -147,6 +150,7 @@ impl<T> Default for Block<T> {
             took_temporary_hold: false,
             analyzing_since: None,
             interactive: None,
+            is_unvouched: false,
             changes_roles: false,
             takes_rights: false,
             changes: Vec::new(),
@@ -284,7 +288,10 @@ impl<B: Backend> Session<'_, B> {
         let patience =
             |database: &&Arc<str>| self.timeout(Limit::IdleInTransaction, database).unwrap_or(Duration::MAX);
         self.block.least_patient = used.min_by_key(patience).cloned();
-        self.block.copied.hand_to(self.block.interactive.get_or_insert_with(|| self.backend.begin()));
+        let is_provisional = self.wants_provisional();
+        let transaction = self.block.interactive.get_or_insert_with(|| self.backend.begin());
+        transaction.allow_provisional(is_provisional);
+        self.block.copied.hand_to(transaction);
         if let Err(error) = self.check_not_launched() {
             return Outcome::failed(error);
         }
@@ -456,8 +463,9 @@ impl<B: Backend> Session<'_, B> {
             self.run_pending_in_passing().await?;
         }
         if ending == Ending::Rollback {
+            let vouched = self.vouch().await;
             self.block.interactive = None;
-            return Ok(None);
+            return Ok(vouched.err());
         }
         loop {
             let heard = self.block.changes.len();
@@ -519,6 +527,8 @@ impl<B: Backend> Session<'_, B> {
                         self.run_batch(Batch { statements, time }, outcome.answers, false).boxed().await;
                     return self.take_outcome(outcome)?.map_or(Ok(None), Err);
                 }
+                self.block.is_unvouched =
+                    transaction.is_provisional() && !outcome.error.as_ref().is_none_or(voids_answers);
                 outcome
             }
             (Ok(()), Some(watermark)) => {
@@ -597,6 +607,7 @@ impl<B: Backend> Session<'_, B> {
             self.end_checkpoint();
         }
         let committed = ending == Ending::Commit && refused.is_none();
+        let refused = refused.or_else(|| self.block.is_unvouched.then(unvouched));
         let marks = self.revocations_to_mark().filter(|_| committed);
         self.forget_transaction(committed);
         if let Some(marks) = marks {

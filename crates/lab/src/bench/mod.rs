@@ -184,7 +184,7 @@ impl Bench {
         let (addresses, login) =
             (self.target.servers.addresses.clone(), Login { user: user.into(), ..Login::default() });
         let mut servers = Servers::discover(addresses, login, self.options.target.isolation).await?;
-        servers.reads.clone_from(&self.options.target.reads);
+        servers.settings = self.options.target.settings();
         self.target.servers = Arc::new(servers);
         Ok(())
     }

@@ -90,6 +90,9 @@ pub struct TargetOptions {
     /// What each connection sets bucketbound.reads to [default: the node's]
     #[arg(long, env = "BUCKETBOUND_READS", value_parser = ["confirmed", "leased"])]
     pub reads: Option<String>,
+    /// What each connection sets bucketbound.answers to [default: proven]
+    #[arg(long, env = "BUCKETBOUND_ANSWERS", value_parser = ["proven", "provisional"])]
+    pub answers: Option<String>,
     /// The isolation level to ask of PostgreSQL
     #[arg(long, env = "BUCKETBOUND_ISOLATION", default_value = "serializable", value_name = "LEVEL")]
     pub isolation: Isolation,
@@ -101,6 +104,16 @@ pub enum Isolation {
     RepeatableRead,
     /// Too weak for this workload, as the checks will show
     ReadCommitted,
+}
+
+impl TargetOptions {
+    /// PostgreSQL takes these, and ignores them.
+    pub fn settings(&self) -> Vec<String> {
+        let set = |(name, value): (&str, &Option<String>)| {
+            Some(format!("SET bucketbound.{name} = {}", value.as_ref()?))
+        };
+        [("reads", &self.reads), ("answers", &self.answers)].into_iter().filter_map(set).collect()
+    }
 }
 
 impl Isolation {

@@ -37,8 +37,8 @@ pub enum Dialect {
 pub struct Servers {
     pub addresses: Vec<String>,
     pub dialect: Dialect,
-    /// For `bucketbound.reads`, which PostgreSQL takes and ignores.
-    pub reads: Option<String>,
+    /// Each connection sends these first.
+    pub settings: Vec<String>,
     pub login: Login,
     shunned_until: Mutex<Vec<Instant>>,
 }
@@ -59,7 +59,7 @@ impl Servers {
             shunned_until: Mutex::new(vec![Instant::now(); addresses.len()]),
             addresses,
             dialect,
-            reads: None,
+            settings: Vec::new(),
             login,
         })
     }
@@ -94,8 +94,8 @@ impl Servers {
         if let Dialect::Postgres(isolation) = self.dialect {
             connection.query(&format!("SET default_transaction_isolation = '{}'", isolation.sql())).await?;
         }
-        if let Some(reads) = &self.reads {
-            connection.query(&format!("SET bucketbound.reads = {reads}")).await?;
+        for setting in &self.settings {
+            connection.query(setting).await?;
         }
         Ok(connection)
     }

@@ -56,7 +56,7 @@ impl Target {
         let login =
             Login { user: target.user.clone(), password: target.password.clone(), ..Login::default() };
         let mut servers = Servers::discover(addresses, login, target.isolation).await?;
-        servers.reads.clone_from(&target.reads);
+        servers.settings = target.settings();
         Ok(Self { servers: Arc::new(servers), bucket, ours })
     }
 

@@ -61,6 +61,9 @@ pub struct Transaction {
     pub end: Duration,
     pub steps: Vec<Step>,
     pub outcome: Outcome,
+    /// How many of its last steps had provisional answers, for which no error or ending has vouched.
+    #[serde(default)]
+    pub unvouched: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

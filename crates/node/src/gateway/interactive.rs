@@ -17,6 +17,7 @@ mod floor;
 mod following;
 mod listing;
 mod moving;
+mod provisional;
 mod steps;
 mod windows;
 
@@ -35,13 +36,13 @@ use super::{
 };
 use crate::rpc::{
     claims::OpenClaim,
-    message::{Footing, Notice, Reply, Reveal, Task},
+    message::{Early, Footing, Notice, Reply, Reveal, Task},
     plan::{Anchor, Goal, Part, Results, Step, Token},
     refusal::{Cause, Refusal},
 };
 
 /// For a step that has no statements, and only readies the overlay.
-const UNSEEN: Reveal = Reveal { early_counts: true, when_settled: false };
+const UNSEEN: Reveal = Reveal { early: Early::Counts, when_settled: false };
 
 /// What the transaction has done on one shard.
 struct Touched {
@@ -55,6 +56,8 @@ struct Touched {
     footing: Footing,
     /// Whether the client has seen more of it than counts.
     revealed: bool,
+    /// Its pin is not known to be settled, or of one moment with the others, though the client has seen it.
+    is_provisional: bool,
     creates: bool,
     /// Those of its latest statement.
     terms: Terms,
@@ -101,11 +104,15 @@ pub struct Interactive {
     /// Its pins may be of a later moment than its listing.
     is_outdated: bool,
     floor: Option<Floor>,
+    wants_provisional: bool,
+    /// One of its steps has given only a window of its rows.
+    has_windows: bool,
     /// The [guard](sql::advisory::guard) of the `setval` that is about to run.
     guard: Option<Routed>,
     unheard: Unheard,
     /// How long its client has waited for its statements, and for their locks.
     spent: Duration,
+    began: host::Instant,
     reservations: Reservations,
     /// The rights on sequences that it has only by its own definitions.
     own_rights: sql::SequenceUses,
@@ -122,6 +129,7 @@ impl Interactive {
             token,
             claim: client.node.shared.claims.open(token),
             copied: copied::Copied::new(client.node.shared.host.now()),
+            began: client.node.shared.host.now(),
             client,
             touched: Vec::new(),
             past_queries: Vec::new(),
@@ -132,6 +140,8 @@ impl Interactive {
             listing: None,
             is_outdated: false,
             floor: None,
+            wants_provisional: false,
+            has_windows: false,
             guard: None,
             unheard: Unheard::default(),
             spent: Duration::ZERO,
@@ -152,6 +162,7 @@ impl Interactive {
                 anchor: None,
                 footing: Footing::Tip,
                 revealed: false,
+                is_provisional: false,
                 creates: false,
                 terms: Terms::default(),
             });
@@ -230,6 +241,7 @@ impl Interactive {
         let mut patience = self.client.patience();
         // The present lacks a right that this rests on. The newest version will say whether that was revoked, or is our own grant.
         let mut denied: Option<Box<Shortage>> = None;
+        let mut is_provisional = early_counts && self.may_answer_provisionally(index);
         let mut results = loop {
             self.copied.update(&mut statements);
             if self.copied.must_move {
@@ -238,6 +250,14 @@ impl Interactive {
             }
             let answered = match denied {
                 Some(_) => Err(Refusal::Outdated),
+                None if is_provisional => {
+                    let answered = Box::pin(self.answer_provisionally(index, &statements, cancel)).await;
+                    let Some(answered) = answered.transpose() else {
+                        is_provisional = false;
+                        continue;
+                    };
+                    answered
+                }
                 None => self.answer(index, &statements, early_counts, cancel).await,
             };
             let answered = match answered {
@@ -255,6 +275,9 @@ impl Interactive {
             match answered {
                 Ok(results) => break results,
                 // A `setval` is never undone, so its argument must come from a version that is confirmed.
+                Err(Refusal::Short(_, shortage)) if shortage.sets() && is_provisional => {
+                    is_provisional = false
+                }
                 Err(Refusal::Short(_, shortage))
                     if shortage.sets() && (self.is_leased() || !self.touched[index].revealed) =>
                 {
@@ -291,6 +314,7 @@ impl Interactive {
             }
         };
         self.revise(&mut results);
+        self.has_windows |= results.answers.iter().any(|answer| answer.window.is_some());
         let touched = &mut self.touched[index];
         touched.footing = Footing::Overlay;
         touched.steps.record(statements, &results, self.savepoints, &self.unheard);
@@ -348,10 +372,14 @@ impl Interactive {
         early_counts: bool,
         cancel: &Cancel,
     ) -> Result<Results, Refusal> {
+        if self.is_any_provisional() {
+            Box::pin(self.prove_shown(cancel)).await?;
+        }
         let touched = &self.touched[index];
         let alone = self.touched.iter().all(|other| !other.revealed)
             && !(self.expected.len() > 1 && self.expected.contains(&touched.shard));
-        let reveal = Reveal { early_counts, when_settled: touched.revealed || alone };
+        let early = if early_counts { Early::Counts } else { Early::Nothing };
+        let reveal = Reveal { early, when_settled: touched.revealed || alone };
         if reveal.when_settled || (early_counts && statements.iter().all(Statement::may_write)) {
             match self.step(index, statements, reveal, cancel).await? {
                 Reply::Early(counts, _) => return Ok(perhaps_outdated(counts.into_inner())),
@@ -485,6 +513,9 @@ impl Interactive {
         indexes.extend((0..self.touched.len()).filter(|&index| self.touched[index].revealed));
         indexes.sort_unstable();
         indexes.dedup();
+        if self.is_any_provisional() {
+            Box::pin(self.await_effect_of_shown(cancel)).await;
+        }
         let mut draft = self.draft(indexes.iter().copied());
         draft.add(statements);
         match self.client.submit(&draft.plan(Goal::Pin), cancel).await? {
@@ -493,7 +524,7 @@ impl Interactive {
                     self.unpin(&self.touched[index], None);
                     let touched = &mut self.touched[index];
                     (touched.pin, touched.footing, touched.revealed) = (pin, Footing::Overlay, true);
-                    touched.anchor = Some(anchor);
+                    (touched.anchor, touched.is_provisional) = (Some(anchor), false);
                     touched.steps.note_replay();
                 }
                 self.copied.must_move = false;
@@ -582,7 +613,14 @@ impl Interactive {
         if let Err(refusal) = self.check_on_course().and_then(|()| Ok(self.reservations.check_all_used()?)) {
             return outcome(Err(refusal));
         }
-        match statements.iter().find(|routed| routed.statement.may_write()) {
+        let write = statements.iter().find(|routed| routed.statement.may_write());
+        if write.is_none()
+            && !self.has_written()
+            && let Err(error) = self.vouch(cancel).await
+        {
+            return Outcome::failed(error);
+        }
+        match write {
             // All its answers are true of one moment, so it commits there.
             None if !self.has_written() && (statements.is_empty() || self.listing.is_some()) => {
                 let ran = self.run(statements, false, cancel).await;
@@ -624,8 +662,18 @@ impl Interactive {
         };
         if let Ok(results) = &mut results {
             self.revise(results);
+            self.touched.iter_mut().for_each(|touched| touched.is_provisional = false);
+        } else if matches!(results, Err(Refusal::Retry(Cause::Conflict, _))) && self.is_any_provisional() {
+            self.back_off().await;
         }
         outcome(results)
+    }
+
+    /// Ends its pins and its locks.
+    fn release(&mut self) {
+        for touched in std::mem::take(&mut self.touched) {
+            self.unpin(&touched, touched.steps.may_hold_locks().then_some(self.token));
+        }
     }
 
     fn unpin(&self, touched: &Touched, ended: Option<Token>) {
@@ -695,6 +743,21 @@ impl Transaction for Interactive {
 
     async fn window(&mut self, query: u64, number: u32, cancel: &Cancel) -> Result<Answer, SqlError> {
         self.read_window(query, number, cancel).await.map_err(Refusal::into_error)
+    }
+
+    fn allow_provisional(&mut self, is_allowed: bool) {
+        self.wants_provisional = is_allowed;
+    }
+
+    fn is_provisional(&self) -> bool {
+        self.is_any_provisional()
+    }
+
+    async fn vouch(&mut self, cancel: &Cancel) -> Result<(), SqlError> {
+        let Some(index) = self.touched.iter().position(|touched| touched.is_provisional) else {
+            return Ok(());
+        };
+        Box::pin(self.prove_shown(cancel)).await.map_err(|refusal| self.fail(index, refusal).into_error())
     }
 
     fn holds_locks(&self) -> bool {
@@ -816,9 +879,7 @@ impl Transaction for Interactive {
 
 impl Drop for Interactive {
     fn drop(&mut self) {
-        for touched in &self.touched {
-            self.unpin(touched, touched.steps.may_hold_locks().then_some(self.token));
-        }
+        self.release();
         *self.client.reservations.lock() = self.reservations.hand_on();
     }
 }

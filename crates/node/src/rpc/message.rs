@@ -53,11 +53,20 @@ pub struct Vote {
 /// When a step's answers may be given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reveal {
-    /// A write's non-zero count, at once.
-    pub early_counts: bool,
+    pub early: Early,
     /// Anything, once the pinned version is settled and confirmed. Not so if the client has
     /// seen another shard, at another moment.
     pub when_settled: bool,
+}
+
+/// What may be given at once. The first two have the bytes of format 13's flag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Early {
+    Nothing,
+    /// A write's non-zero count.
+    Counts,
+    /// Provisional answers. Any that needs a proof is withheld. From format 14.
+    Anything,
 }
 
 /// What an interactive transaction's statements run on.
@@ -151,6 +160,10 @@ pub enum Task {
     Apply(Arc<[Shipped]>),
     /// Give a copy of this shared database. The caller has the pages of the version with this stamp. From format 14.
     Share(Option<Timestamp>),
+    /// Reply once this pin's version is settled and confirmed. From format 14, as is the next.
+    Prove(Token),
+    /// Reply once every joint snapshot holds that version, unless it is rewound.
+    AwaitEffect(Token),
 }
 
 impl Task {
@@ -216,7 +229,7 @@ impl Task {
             // The transaction may have moved on by the time that the first arrives.
             Self::Repin { .. } => false,
             Self::Changes(_) | Self::SecureDrop | Self::Insist(_) | Self::Apply(_) => true,
-            Self::Window(..) | Self::Share(_) => true,
+            Self::Window(..) | Self::Share(_) | Self::Prove(_) | Self::AwaitEffect(_) => true,
             Self::Run(part, ..) => !part.may_write(),
             Self::Coordinate(plan) => {
                 plan.goal == Goal::Pin || !plan.parts.iter().any(|part| part.may_write())
@@ -241,6 +254,7 @@ impl Task {
             Self::Copy(_) => true,
             Self::Changes(_) | Self::SecureDrop | Self::Insist(_) | Self::Apply(_) => false,
             Self::Step { .. } | Self::Window(..) | Self::Repin { .. } | Self::Share(_) => false,
+            Self::Prove(_) | Self::AwaitEffect(_) => false,
             Self::Open | Self::OpenToDrop | Self::Frontier | Self::Pin { .. } | Self::Snapshot { .. } => {
                 false
             }
@@ -552,6 +566,8 @@ pub enum Reply {
     Shared(Option<Proven<(Timestamp, Option<bytes::Bytes>)>>),
     /// From format 14.
     Work(Box<front::Work>),
+    /// A client hears these without a proof, since it has agreed not to act on them before its transaction ends. From format 14.
+    Provisional(Results, Anchor),
 }
 
 impl Reply {
@@ -568,7 +584,9 @@ impl Reply {
             Self::Results(results) | Self::Pinned(results, _) | Self::Anchored(results, _) => {
                 results.tie(reservation)
             }
-            Self::Locked(results, _) => tie_answers(&mut results.answers, reservation),
+            Self::Locked(results, _) | Self::Provisional(results, _) => {
+                tie_answers(&mut results.answers, reservation)
+            }
             _ => {}
         }
     }

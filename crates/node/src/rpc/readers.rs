@@ -12,7 +12,7 @@ use values::SqlState;
 
 use super::{
     channel::Frame,
-    message::{Footing, Notice, Request, Reveal, Survey, Task},
+    message::{Early, Footing, Notice, Request, Reveal, Survey, Task},
     plan::{Part, Token},
     refusal::Refusal,
 };
@@ -22,7 +22,7 @@ const BACKUP_TENANT: &str = "pg_backup";
 
 /// To the owner this is an interactive transaction that has yet to run a statement.
 pub fn pin(shard: &ShardId, pin: Token, footing: Footing) -> Task {
-    let reveal = Reveal { early_counts: true, when_settled: false };
+    let reveal = Reveal { early: Early::Counts, when_settled: false };
     Task::Step { part: Arc::new(Part::new(shard.clone())), pin, footing, reveal }
 }
 

@@ -13,7 +13,7 @@ use futures::future::join_all;
 use host::{Host, Instant, Map, Set, TICK};
 use pages::Image;
 use parking_lot::Mutex;
-use protocol::{Epoch, IncarnationId, Members, Ticket, Tip};
+use protocol::{Epoch, IncarnationId, Members, Ticket, Tip, Version};
 use sql::{Reclaim, Reservation};
 
 use super::{
@@ -157,6 +157,13 @@ impl Pins {
     /// For a step that has run on a clone. If the pin has been removed meanwhile, nobody would remove it again.
     pub fn update(&self, token: Token, pin: Pin) {
         let _replaced = self.table.lock().get_mut(&token).map(|old| std::mem::replace(old, pin));
+    }
+
+    /// Its transaction may have given up waiting for this, and moved the pin to another version.
+    pub fn note_proof(&self, token: Token, version: Version, proof: Proof) {
+        if let Some(pin) = self.table.lock().get_mut(&token).filter(|pin| pin.base.version == version) {
+            pin.basis = Basis::Proof(proof);
+        }
     }
 
     pub fn note_use(&self, token: Token) {

@@ -34,7 +34,7 @@ use crate::{
     rpc::{
         claims::Claims,
         deadline::Deadline,
-        message::{Footing, Notice, Reply, Request, Reveal, Task},
+        message::{Early, Footing, Notice, Reply, Request, Reveal, Task},
         peers::Peers,
         plan::{Anchor, Claim, Goal, Part, Plan, Results, Token},
         refusal::{Cause, Refusal},
@@ -255,7 +255,7 @@ impl JointSnapshots {
         pin: Token,
         cancel: &Cancel,
     ) -> Result<(Proven<Results>, (Token, Anchor)), Refusal> {
-        let reveal = Reveal { early_counts: false, when_settled: true };
+        let reveal = Reveal { early: Early::Nothing, when_settled: true };
         match self
             .ask(part, Task::Step { part: part.clone(), pin, footing: Footing::Pinned, reveal }, cancel)
             .await

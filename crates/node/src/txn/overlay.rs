@@ -5,6 +5,7 @@
 
 mod arrival;
 mod locks;
+mod provisional;
 mod rights;
 mod windows;
 
@@ -16,6 +17,7 @@ use std::{
 use front::{Cancel, Reads, Terms};
 use host::Host;
 use pages::Image;
+use parking_lot::Mutex;
 use protocol::{Cut, Log};
 use sql::{Drawn, Statement, locks::Wanted, schema_fingerprint};
 
@@ -25,7 +27,7 @@ use crate::{
     health::Health,
     proof::{Counts, Proof, Prover},
     rpc::{
-        message::{Footing, Reply, Reveal},
+        message::{Early, Footing, Reply, Reveal},
         plan::{Claim, Goal, Part, Token},
         refusal::{Cause, Refusal},
     },
@@ -52,6 +54,7 @@ pub struct Overlays {
     runner: Arc<Runner>,
     joint_snapshots: Arc<JointSnapshots>,
     copies: Arc<Copies>,
+    confirmations: Mutex<provisional::Confirmations>,
 }
 
 impl Overlays {
@@ -74,6 +77,7 @@ impl Overlays {
             runner: runner.clone(),
             joint_snapshots: joint_snapshots.clone(),
             copies: copies.clone(),
+            confirmations: Mutex::default(),
         })
     }
 
@@ -139,8 +143,10 @@ impl Overlays {
         reveal: Reveal,
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
-        // A count must hold on the tip when it commits.
-        let needs_tip = footing == Footing::Newest || part.statements.iter().all(Statement::may_write);
+        let is_provisional = reveal.early == Early::Anything;
+        // A count must hold on the tip when it commits, and so must a provisional answer.
+        let needs_tip =
+            is_provisional || footing == Footing::Newest || part.statements.iter().all(Statement::may_write);
         let (is_new, mut locks) =
             (matches!(footing, Footing::Tip | Footing::Newest), shard.row_locks_of(part));
         let mut arrival = Arrival { newest: shard.state.lock().history.newest(), durable: None };
@@ -161,7 +167,12 @@ impl Overlays {
                 None if needs_tip || has_moved => on(shard.tip(self.host.now())?),
                 None => on(self.joint_snapshots.version_in_effect(shard).await?),
             };
-            if !is_new && rights::may_be_bound(part) {
+            if is_provisional {
+                let has_rights = Box::pin(self.has_proven_rights(shard, part, &mut pin));
+                if part.reads_copies() || !self.health.unless_canceled(cancel, has_rights).await? {
+                    return Ok(Reply::Withheld);
+                }
+            } else if !is_new && rights::may_be_bound(part) {
                 self.health.unless_canceled(cancel, pin!(self.confirm_if_due(&mut pin))).await?;
             }
             pin.locks = locks.take();
@@ -208,6 +219,10 @@ impl Overlays {
             locks = pin.locks;
         };
         let _in_use = self.copies.check(part, pin.base.deferred().is_some())?;
+        if is_provisional && ran.short.is_none() && provisional::needs_proof(&ran) {
+            pin.locks.iter().for_each(|holder| holder.is_interrupted.store(true, SeqCst));
+            return Ok(Reply::Withheld);
+        }
         // Any other may yet be withheld, and its joint snapshot must then be checked.
         if ran.short.is_some() || reveal.when_settled || footing == Footing::Newest {
             pin.locks.iter().for_each(|holder| holder.is_interrupted.store(ran.short.is_some(), SeqCst));
@@ -246,7 +261,14 @@ impl Overlays {
         }
         let proof = self.health.unless_canceled(cancel, pin!(self.proof_of(&pin))).await?;
         let reply = match (proof, Counts::of(ran.results)) {
-            (None, Ok(counts)) if reveal.early_counts => Reply::Early(counts, pin.anchor()),
+            (None, results) if is_provisional => {
+                // Those who build on each other's writes are held up only by their own commits, so those should not wait for company.
+                if !pin.base.gate().is_durable() {
+                    self.log.hurry();
+                }
+                Reply::Provisional(results.map_or_else(|results| *results, Counts::into_inner), pin.anchor())
+            }
+            (None, Ok(counts)) if reveal.early == Early::Counts => Reply::Early(counts, pin.anchor()),
             // The pin is wanted for its locks, and the joint snapshot that follows must hold its version.
             (None, _) if !reveal.when_settled && footing == Footing::Newest => {
                 let in_effect =

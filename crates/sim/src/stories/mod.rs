@@ -52,6 +52,7 @@ mod packs;
 mod panics;
 mod payments;
 mod pins;
+mod provisional;
 mod reach;
 mod reads;
 mod reruns;
@@ -325,6 +326,17 @@ pub static STORIES: &[Story] = &stories![
     fences::a_deposed_owner_reads_after_its_log_is_collected in trio,
     fences::a_cache_remembers_that_there_was_no_fence in trio_without_gets,
     moments::a_moment_is_read_where_gets_confirm in moments::prepare,
+    provisional::storm_of_provisional_answers in |_| {},
+    provisional::provisional_answers_are_aborted in aborts::prepare,
+    provisional::a_provisional_answer_is_lost_with_its_owner in watched_trio,
+    provisional::a_provisional_answer_comes_from_a_deposed_owner in watched_trio,
+    provisional::provisional_answers_show_half_a_payment in watched_trio,
+    provisional::a_provisional_reader_ends_before_what_it_saw_is_stored in watched_trio,
+    provisional::an_error_is_never_provisional in watched_trio,
+    provisional::a_search_for_free_rows_is_never_provisional in watched_trio,
+    provisional::a_right_is_never_provisional in watched_trio,
+    provisional::a_setval_is_never_provisional in watched_trio,
+    provisional::a_deposed_owner_is_asked_provisionally_after_a_revoke in watched_trio,
     reads::storm_with_leased_reads in |setup| setup.reads = front::Reads::Leased,
     reads::a_deposed_owner_has_a_read_lease in reads::leased_trio,
     reads::an_owner_is_suspended_with_a_read_lease in reads::leased_trio,

@@ -127,6 +127,8 @@ struct Conversation<'a> {
     next_key: u32,
     ticks: BTreeSet<String>,
     has_been_refused: bool,
+    /// If its answers are provisional, whether its last error was 40001, after which nothing need vouch for them.
+    is_void: Option<bool>,
     transcript: String,
 }
 
@@ -195,6 +197,7 @@ impl Conversation<'_> {
                     self.ticks.extend(shown);
                 }
                 if error.is_some() {
+                    self.is_void = self.is_void.and(Some(error == Some("40001")));
                     self.model.fail(op);
                     break;
                 }
@@ -233,6 +236,9 @@ impl Conversation<'_> {
     }
 
     async fn check_what_is_left(&mut self) {
+        if self.is_void == Some(true) && self.model.status != Status::Committed {
+            self.ticks.clear();
+        }
         for (key, (kind, _)) in self.model.opened.clone() {
             let replies =
                 exchange(&mut self.line, &format!("Q MOVE {} c{key}; FETCH c{key}", ROWS - 1)).await.concat();
@@ -262,18 +268,31 @@ impl Conversation<'_> {
     }
 }
 
-async fn converse(cluster: &Cluster, is_writing: &Cell<bool>) {
+async fn converse(cluster: &Cluster, is_writing: &Cell<bool>, answers: &str) {
     let (dice, own) = (&cluster.dice, format!("d{OWN}"));
     let (witness, mut listener) =
         (&mut connect(cluster, 0, &own).await, cluster.log_in_to(0, &own).await.unwrap());
     listener.query("LISTEN keys").await.unwrap();
     for number in 0..CONVERSATIONS {
         is_writing.set(dice.chance(0.5));
-        let line = connect(cluster, dice.within(cluster.machines()), &own).await;
+        let mut line = connect(cluster, dice.within(cluster.machines()), &own).await;
+        let is_void = (answers == "provisional").then_some(false);
+        if is_void.is_some() {
+            must(&mut line, "SET bucketbound.answers = provisional").await;
+        }
         let (model, ticks, has_been_refused, transcript) = Default::default();
         let next_key = 1000 * number;
-        let mut conversation =
-            Conversation { cluster, line, witness, model, next_key, ticks, has_been_refused, transcript };
+        let mut conversation = Conversation {
+            cluster,
+            line,
+            witness,
+            model,
+            next_key,
+            ticks,
+            has_been_refused,
+            is_void,
+            transcript,
+        };
         conversation.hold().await;
 
         must(conversation.witness, "NOTIFY keys, '0'").await;
@@ -289,27 +308,34 @@ async fn converse(cluster: &Cluster, is_writing: &Cell<bool>) {
 
 #[test]
 fn conversations_follow_the_model_and_store_what_it_does() {
-    holds(lab::fuzz::setting("ROUNDS", 12), |cluster| {
-        Box::pin(async move {
-            for database in ["d0", "d1"] {
-                must(&mut connect(cluster, 0, database).await, SCHEMA).await;
-            }
-            let (writer, is_writing) = (&mut connect(cluster, 1, "postgres").await, Cell::new(false));
-            let keep_writing = async {
-                loop {
-                    cluster.sleep(cluster.dice.up_to(Duration::from_millis(100))).await;
-                    if is_writing.get() {
-                        must(writer, "UPDATE d0.tick SET n = n + 1; UPDATE d1.tick SET n = n + 1").await;
-                    }
-                }
-            };
-            tokio::select! {
-                biased;
-                () = converse(cluster, &is_writing) => Ok(()),
-                never = keep_writing => never,
-            }
-        })
-    });
+    holds(lab::fuzz::setting("ROUNDS", 12), |cluster| Box::pin(converse_beside_a_writer(cluster, "proven")));
     println!("{RECOVERED:?} recovered from 40001, and {WHOLE:?} were whole");
     assert!(RECOVERED.load(Relaxed) > 0 && WHOLE.load(Relaxed) > 0);
+}
+
+#[test]
+fn conversations_with_provisional_answers_do_too() {
+    holds(lab::fuzz::setting("ROUNDS", 12), |cluster| {
+        Box::pin(converse_beside_a_writer(cluster, "provisional"))
+    });
+}
+
+async fn converse_beside_a_writer(cluster: &Cluster, answers: &str) -> Result<(), sim::Halt> {
+    for database in ["d0", "d1"] {
+        must(&mut connect(cluster, 0, database).await, SCHEMA).await;
+    }
+    let (writer, is_writing) = (&mut connect(cluster, 1, "postgres").await, Cell::new(false));
+    let keep_writing = async {
+        loop {
+            cluster.sleep(cluster.dice.up_to(Duration::from_millis(100))).await;
+            if is_writing.get() {
+                must(writer, "UPDATE d0.tick SET n = n + 1; UPDATE d1.tick SET n = n + 1").await;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        () = converse(cluster, &is_writing, answers) => Ok(()),
+        never = keep_writing => never,
+    }
 }

@@ -116,8 +116,9 @@ impl Model {
     }
 
     pub fn fail(&mut self, op: Op) {
-        self.status = if op == Op::Commit { Status::RolledBack } else { Status::Failed };
-        self.done.truncate(self.savepoints.last().filter(|_| op != Op::Commit).map_or(0, |&(_, done)| done));
+        let is_over = matches!(op, Op::Commit | Op::Rollback);
+        self.status = if is_over { Status::RolledBack } else { Status::Failed };
+        self.done.truncate(self.savepoints.last().filter(|_| !is_over).map_or(0, |&(_, done)| done));
     }
 
     /// The keys that it has stored in this database.

@@ -103,6 +103,14 @@ impl Replay {
     }
 }
 
+impl crate::Answer {
+    /// Whether it has looked for free rows, or found a lock taken and gone on.
+    pub fn has_searched(&self) -> bool {
+        self.searches.iter().any(|it| *it != Searched::Query(NO_QUERY))
+            || self.locks.iter().any(|lock| lock.if_locked == IfLocked::Skip)
+    }
+}
+
 impl crate::Statement {
     /// Whether its transaction had looked for free rows by the end of its first run.
     pub fn has_searched(&self) -> bool {

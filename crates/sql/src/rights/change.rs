@@ -28,6 +28,10 @@ impl Permissions {
         self.rights == other.rights
     }
 
+    pub fn has_row_security(&self) -> bool {
+        self.catalog.tables.iter().any(|table| table.has_row_security)
+    }
+
     fn has(&self, id: Id) -> bool {
         self.catalog.find_id(id).is_some()
             || self.catalog.object(id).is_some()

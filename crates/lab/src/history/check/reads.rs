@@ -2,7 +2,8 @@
 //!
 //! A transaction that did not commit is checked as a read-only one: a client acts on "duplicate
 //! key", and on rows that it read before a ROLLBACK, so these must be as true as any other. The
-//! exception is a write's non-zero row count, which only COMMIT vouches for.
+//! exception is a write's non-zero row count, which only COMMIT vouches for. So are provisional answers,
+//! until an error or an ending has vouched for them.
 
 use std::ops::RangeInclusive;
 
@@ -33,7 +34,9 @@ impl Checker<'_> {
         let mut observations = Vec::new();
         for (reader, transaction) in self.transactions.iter().enumerate() {
             let mut own = OwnWrites::default();
-            for (number, step) in transaction.steps.iter().enumerate() {
+            let unvouched = if self.took_effect(reader) { 0 } else { transaction.unvouched };
+            for (number, step) in transaction.steps[..transaction.steps.len() - unvouched].iter().enumerate()
+            {
                 if let Some(row) = step.action.row().filter(|row| !self.unreadable.contains(&row.database)) {
                     let action = |earlier: &usize| transaction.steps[*earlier].action;
                     let earlier = own.steps.iter().filter(|earlier| action(earlier).row() == Some(row));

@@ -157,7 +157,8 @@ impl Workload {
             Err(problem) => (Vec::new(), Outcome::Unexpected(format!("{}: {problem}", copy.name)), None),
         };
         let (id, end) = (self.0.planner.lock().transaction_id(), end.unwrap_or(self.now()));
-        let transaction = Transaction { id, node, style: Style::Text, start, end, steps, outcome };
+        let transaction =
+            Transaction { id, node, style: Style::Text, start, end, steps, outcome, unvouched: 0 };
         self.0.past.lock().readings.push(Reading { as_of, transaction, copy: contents });
     }
 }

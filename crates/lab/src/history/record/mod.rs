@@ -65,6 +65,8 @@ struct Shared {
     past: Mutex<Past>,
     /// Set once statements read several databases.
     joins: OnceLock<()>,
+    /// The percentage of interactive transactions that ask for provisional answers, once any do.
+    provisional: OnceLock<usize>,
     /// Set once clients look back.
     outlook: OnceLock<Outlook>,
     /// The copies that were left when their makers stopped.
@@ -90,6 +92,7 @@ impl Workload {
             transactions: Mutex::default(),
             past: Mutex::default(),
             joins: OnceLock::new(),
+            provisional: OnceLock::new(),
             outlook: OnceLock::new(),
             copies: Mutex::default(),
             running: Arc::default(),
@@ -130,6 +133,11 @@ impl Workload {
     /// From now on, half of all reads are made by a statement that also uses another database.
     pub fn join_databases(&self) {
         self.0.joins.get_or_init(|| ());
+    }
+
+    /// From now on, this percentage of the transactions that are sent a statement at a time ask for provisional answers.
+    pub fn take_provisional_answers(&self, percent: usize) {
+        self.0.provisional.get_or_init(|| percent);
     }
 
     fn home_of_join(&self) -> Option<u32> {

@@ -27,6 +27,14 @@ struct Attempt {
     steps: Vec<Step>,
     /// Until COMMIT is sent, a lost connection is as good as ROLLBACK.
     may_commit: bool,
+    /// If its answers are provisional, how many of them have been vouched for.
+    vouched: Option<usize>,
+}
+
+impl Attempt {
+    fn vouch(&mut self) {
+        self.vouched = self.vouched.and(Some(self.steps.len()));
+    }
 }
 
 impl Session {
@@ -61,7 +69,7 @@ impl Session {
     pub(super) fn failed(&self, failure: &Failure) -> Transaction {
         let (id, now) = (self.workload.0.planner.lock().transaction_id(), self.workload.now());
         let (node, style, steps) = (self.node, Style::Text, Vec::new());
-        Transaction { id, node, style, start: now, end: now, steps, outcome: failure.into() }
+        Transaction { id, node, style, start: now, end: now, steps, outcome: failure.into(), unvouched: 0 }
     }
 
     pub(super) async fn roll_back(&mut self) {
@@ -73,7 +81,7 @@ impl Session {
         let workload = self.workload.clone();
         let (host, patience) = (&workload.0.host, workload.0.shape.patience);
         let id = workload.0.planner.lock().transaction_id();
-        let mut attempt = Attempt { id, steps: Vec::new(), may_commit: false };
+        let mut attempt = Attempt { id, steps: Vec::new(), may_commit: false, vouched: None };
 
         let start = workload.now();
         let ending = host.timeout(patience, async {
@@ -89,7 +97,8 @@ impl Session {
             Err(outcome) => outcome,
         };
         let (node, style, end, steps) = (self.node, plan.style, workload.now(), attempt.steps);
-        Transaction { id, node, style, start, end, steps, outcome }
+        let unvouched = attempt.vouched.map_or(0, |vouched| steps.len() - vouched);
+        Transaction { id, node, style, start, end, steps, outcome, unvouched }
     }
 
     async fn send_whole(&mut self, plan: &Plan, attempt: &mut Attempt) -> Result<(), Outcome> {
@@ -103,11 +112,20 @@ impl Session {
     async fn step_through(&mut self, plan: &Plan, attempt: &mut Attempt) -> Result<(), Outcome> {
         let style = [Style::Text, Style::Stepwise][self.workload.pick(2)];
         self.exchange(style, Some("BEGIN"), &[], None, attempt).await?;
+        if self.workload.0.provisional.get().is_some_and(|&share| self.workload.pick(100) < share) {
+            let asked = self.connection.query("SET LOCAL bucketbound.answers = provisional").await;
+            asked.map_err(|failure| Outcome::from(&failure))?;
+            attempt.vouched = Some(0);
+        }
         let mut remaining = &plan.actions[..];
         while let [action, rest @ ..] = remaining {
             let undo = rest.iter().position(|action| *action == Action::Undo);
             let rescue = undo.filter(|undo| !rest[..*undo].contains(&Action::Savepoint));
-            remaining = match (self.exchange(style, None, &[*action], None, attempt).await, rescue) {
+            let answered = self.exchange(style, None, &[*action], None, attempt).await;
+            if answered == Err(Outcome::Rejected) {
+                attempt.vouch();
+            }
+            remaining = match (answered, rescue) {
                 (Err(Outcome::Rejected), Some(undo)) => &rest[undo..],
                 (result, _) => result.map(|()| rest)?,
             };
@@ -115,7 +133,7 @@ impl Session {
             host.sleep(host.jitter(THINKING)).await;
         }
         attempt.may_commit = plan.commits;
-        self.exchange(style, None, &[], Some(ending(plan)), attempt).await
+        self.exchange(style, None, &[], Some(ending(plan)), attempt).await.inspect(|()| attempt.vouch())
     }
 
     /// One round trip. An error says how the transaction ends, unless a savepoint rescues it.

@@ -88,7 +88,9 @@ impl Interactive {
 
     async fn repin(&mut self, index: usize, cancel: &Cancel) -> Result<(), Refusal> {
         let touched = &self.touched[index];
-        let (anchor, has_written) = (touched.anchor.ok_or(Cause::PinLost)?, touched.steps.may_write());
+        // No history is sure to hold a version that was shown before it had settled.
+        let anchor = touched.anchor.filter(|_| !touched.is_provisional).ok_or(Cause::PinLost)?;
+        let has_written = touched.steps.may_write();
         let part = Arc::new(Part { course: touched.steps.course(), ..self.part(index, &[]) });
         let task = Task::Repin { part: part.clone(), pin: touched.pin, anchor, has_written };
         let repinned = self.client.ask_cancellably(&part, task, cancel).await;

@@ -65,6 +65,7 @@ impl Interactive {
         beside: &ShardId,
         cancel: &Cancel,
     ) -> Result<Vec<String>, Refusal> {
+        self.prove_shown(cancel).await?;
         let always = ShardId(ALWAYS_THERE.into());
         let mut among: Option<Names> = among.map(|names| names.into_iter().map(ShardId).collect());
         let is_asked = among.as_mut().is_none_or(|among| among.remove(&always));

@@ -10,7 +10,7 @@ use sql::Statement;
 
 use super::Interactive;
 use crate::rpc::{
-    message::{Footing, Notice, Reply, Reveal, Task},
+    message::{Early, Footing, Notice, Reply, Reveal, Task},
     plan::{Results, Token},
     refusal::{Cause, Refusal},
 };
@@ -25,11 +25,12 @@ impl Interactive {
         statements: &[Statement],
         cancel: &Cancel,
     ) -> Result<Results, Refusal> {
+        self.prove_shown(cancel).await?;
         // No step stands for what it was told of which databases exist, so that could not be compared.
         if self.listing.is_some() {
             return Err(Cause::Conflict.into());
         } else if self.touched.iter().enumerate().all(|(at, touched)| at == index || !touched.revealed) {
-            let reveal = Reveal { early_counts: false, when_settled: true };
+            let reveal = Reveal { early: Early::Nothing, when_settled: true };
             return match self.step_from(Footing::Newest, index, statements, reveal, cancel).await? {
                 Reply::Results(results) => {
                     self.touched[index].revealed = true;
@@ -54,7 +55,7 @@ impl Interactive {
     ) -> Result<Results, Refusal> {
         let mut part = self.part(index, statements);
         self.touched[index].add_steps_to(&mut part, self.revisable());
-        let (part, reveal) = (Arc::new(part), Reveal { early_counts: false, when_settled: false });
+        let (part, reveal) = (Arc::new(part), Reveal { early: Early::Nothing, when_settled: false });
         for _ in 0..ATTEMPTS {
             let lock = Task::Step { part: part.clone(), pin, footing: Footing::Newest, reveal };
             self.client.ask_cancellably(&part, lock, cancel).await?;

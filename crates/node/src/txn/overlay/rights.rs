@@ -13,7 +13,7 @@ use crate::{
 
 /// A revoke may have been committed by a successor that we know nothing of. To rule that out at each step would cost each a
 /// round trip to the bucket.
-const CONFIRM_EVERY: Duration = Duration::from_secs(2);
+pub const CONFIRM_EVERY: Duration = Duration::from_secs(2);
 
 /// Nothing can be revoked from a superuser.
 pub fn may_be_bound(part: &Part) -> bool {
