@@ -9,7 +9,7 @@ use values::Zone;
 
 use crate::{
     progress,
-    route::{Purpose, Route},
+    route::Route,
 };
 
 #[derive(clap::Args)]
@@ -27,7 +27,7 @@ pub struct Args {
 pub async fn run(Args { route, shallow, json }: Args) -> anyhow::Result<()> {
     let (host, to) = (Host::real(), &route.to);
     let scrutiny = if shallow { Scrutiny::Length } else { Scrutiny::EveryByte };
-    let backup = Backup { scrutiny, ..route.open(&host, Purpose::Backup).await? };
+    let backup = Backup { scrutiny, ..route.open(&host, &route.ends(&host).await?, None).await? };
 
     let (bar, began) = (progress::bar("Copying databases", "pos", 0), host.now());
     let BackupReport { moment, names, changed, bytes, mended, damaged } =

@@ -1,22 +1,24 @@
 //! `promote`: makes a backup or a standby a cluster that takes clients.
 //!
 //! Until then no node serves a backup, so one that is started there by mistake uses nothing up. A standby's nodes are running
-//! already. The command only ends its windows, and they do the rest.
+//! already. The command only ends its windows, after fencing the primary if it is told to, and they do the rest.
 
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bucket::Bucket;
 use host::Host;
-use node::{Standing, Target};
+use node::{Backup, Shipper, Standing, Target};
+use pages::Scrutiny;
 use protocol::Timestamp;
 use serde_json::json;
 use values::Zone;
 
 use crate::{
     adoption,
+    aws::Elsewhere,
     location::{Location, visitor},
-    progress,
+    progress, route,
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -24,44 +26,70 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const ALL_HEAR_WITHIN: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
+#[command(mut_args = about_the_primary)]
 pub struct Args {
     #[command(flatten)]
     location: Location,
-    /// Promote a standby with what has been shipped. It lacks the primary's last commits, and the primary is not stopped
+    /// Stop the standby's primary, which is here, from taking writes, and promote with all that it has acknowledged
+    #[arg(long, env = "BUCKETBOUND_FENCE", value_name = "s3://NAME/PREFIX", conflicts_with = "force")]
+    fence: Option<String>,
+    /// Promote a standby with what has been shipped, which lacks the primary's last commits. `ship` fences the primary once it can
     #[arg(long, env = "BUCKETBOUND_FORCE")]
     force: bool,
     /// Print JSON
     #[arg(long, env = "BUCKETBOUND_JSON")]
     json: bool,
+    #[command(flatten)]
+    elsewhere: Elsewhere,
 }
 
-pub async fn run(Args { location, force, json }: Args) -> anyhow::Result<()> {
+/// Here the second bucket is the primary's, so `--to-region` is `--fence-region`, and so on.
+fn about_the_primary(arg: clap::Arg) -> clap::Arg {
+    let Some(name) = arg.get_long().and_then(|it| it.strip_prefix("to-")) else { return arg };
+    let (long, help) = (format!("fence-{name}"), arg.get_help().map(ToString::to_string).unwrap_or_default());
+    let variable = format!("BUCKETBOUND_{}", long.replace('-', "_").to_uppercase());
+    arg.long(&*long.leak())
+        .env(&*variable.leak())
+        .help(help.replace("target", "primary").replace("source", "standby"))
+        .help_heading("A primary elsewhere")
+}
+
+pub async fn run(Args { location, fence, force, json, elsewhere }: Args) -> anyhow::Result<()> {
     let (host, place) = (Host::real(), location.place());
     let bucket = location.open(&host)?;
     let target = Target::new(&host, &bucket);
-    let promote = async {
+    let primary = fence.map(|primary| location.beside(&primary, elsewhere));
+    let check = async {
         let standing = location.reach(&host, &bucket, target.standing()).await??;
         standing.expect_backup()?;
         ensure!(
-            force || standing != Standing::Standby,
-            "it is a standby, which may lack its primary's last commits. Stop the primary's nodes if they run, and give --force"
+            force || primary.is_some() || standing != Standing::Standby,
+            "it is a standby, which may lack its primary's last commits. Give --fence with the primary's bucket, which loses \
+             nothing, or --force if that is out of reach"
         );
+        let fence = match &primary {
+            Some(primary) => Some(Fence::prepare(&host, &bucket, primary).await?),
+            None => None,
+        };
         // Every refusal comes first, since no backup can mend a target once it is promoted.
         adoption::adopt(&host, &location, &bucket).await?;
-        anyhow::Ok(match target.windows().await?.filter(|_| force) {
-            Some(windows) => (windows.close().await?.through, Standing::Standby),
-            None => (target.promote().await?, standing),
-        })
+        anyhow::Ok((standing, fence, target.is_drill().await? == Some(false)))
     };
-    let (moment, was) = promote.await.with_context(|| format!("refusing {place}"))?;
+    let (standing, fence, has_primary) = check.await.with_context(|| format!("refusing {place}"))?;
+    let (moment, was, is_whole) = match (fence, target.windows().await?.filter(|_| force)) {
+        (Some(fence), _) => fence.run(&host).await.map(|(moment, is_whole)| (moment, standing, is_whole))?,
+        (None, Some(windows)) => (windows.close().await?.through, Standing::Standby, false),
+        (None, None) => (target.promote().await.with_context(|| format!("refusing {place}"))?, standing, false),
+    };
     let is_serving = was == Standing::Standby && await_nodes(&host, &bucket, &target).await?;
-    let moment = spell(moment);
+    let (moment, was_promoted, is_fenced) = (spell(moment), was == Standing::Promoted, primary.is_some());
     if json {
         println!(
             "{:#}",
-            json!({"bucket": place, "moment": moment, "was_promoted": was == Standing::Promoted})
+            json!({"bucket": place, "moment": moment, "was_promoted": was_promoted, "fenced": is_fenced, "lost_nothing": is_whole})
         );
-    } else if was == Standing::Promoted {
+        return Ok(());
+    } else if was_promoted {
         println!("{place} is a cluster already. It began as of {moment}.");
     } else if is_serving {
         println!("{place} is now a cluster, as of {moment}, and its nodes take clients.");
@@ -72,7 +100,54 @@ pub async fn run(Args { location, force, json }: Args) -> anyhow::Result<()> {
     } else {
         println!("{place} is now a cluster, as of {moment}, and takes no more backups. Start nodes on it.");
     }
+    match primary.as_ref().map(Location::place) {
+        Some(primary) if is_whole => println!("{primary} has been fenced, and nothing was lost."),
+        Some(primary) => println!(
+            "{primary} has been fenced. The promotion came earlier, and if that was by force, its last commits were lost."
+        ),
+        None if has_primary => {
+            println!("Its primary may take writes until `ship`, or `promote --fence`, can reach both buckets.")
+        }
+        None => {}
+    }
     Ok(())
+}
+
+enum Fence {
+    /// The standby has been promoted as of this moment, so only the primary's bucket is needed.
+    Afterwards(Bucket, Timestamp),
+    First(Box<Shipper>),
+}
+
+impl Fence {
+    /// It writes nothing.
+    async fn prepare(host: &Host, bucket: &Bucket, primary: &Location) -> anyhow::Result<Self> {
+        let (target, (from, identity)) = (Target::new(host, bucket), route::open_source(host, primary).await?);
+        target.expect_to_replace(identity).await?;
+        if let Some(moment) = target.promoted_as_of().await? {
+            return Ok(Self::Afterwards(from, moment));
+        }
+        let beats = host.timeout(protocol::LEASE_TERM, node::until_heartbeat(host, bucket));
+        let (source, beats) = tokio::join!(route::running_source(host, &from), beats);
+        let source = source.context("the last commits need one node of the primary, which may run anywhere")?;
+        ensure!(beats.is_some(), "none of its nodes is running, so nothing could take the primary's place: start them first");
+        let backup = Backup { host: host.clone(), source, target, concurrency: 1, scrutiny: Scrutiny::EveryByte };
+        Ok(Self::First(Box::new(Shipper { backup, part_bytes: Shipper::PART_BYTES })))
+    }
+
+    /// As [`Shipper::hand_over`].
+    async fn run(self, host: &Host) -> anyhow::Result<(Timestamp, bool)> {
+        match self {
+            Self::Afterwards(primary, moment) => {
+                protocol::retirement::retire(host, &primary, moment).await;
+                Ok((moment, false))
+            }
+            Self::First(shipper) => {
+                let _bar = progress::bar("Catching up, and fencing the primary", "pos", 1);
+                shipper.hand_over().await.context("the standby has not been promoted. `status` says whether the primary is fenced")
+            }
+        }
+    }
 }
 
 pub fn spell(moment: Timestamp) -> String {

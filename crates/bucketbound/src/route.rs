@@ -3,7 +3,7 @@
 use anyhow::{Context, ensure};
 use bucket::{Bucket, Class, FORMAT_KEY, envelope};
 use host::Host;
-use node::{Backup, BackupError, ClusterKey, Source, Standing, Target};
+use node::{Backup, BackupError, ClusterKey, Purpose, Source, Standing, Succession, Target};
 use pages::Scrutiny;
 
 use crate::{
@@ -31,74 +31,89 @@ pub struct Route {
     elsewhere: Elsewhere,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-pub enum Purpose {
-    Backup,
-    Standby,
+/// The two places, before anything has been asked of the target.
+pub struct Ends {
+    pub from: Bucket,
+    /// The source's.
+    pub identity: u64,
+    pub there: Location,
 }
 
+type Standby<'a> = Option<(Succession<'a>, Purpose)>;
+
 impl Route {
-    /// Reserves the target for the source.
-    pub async fn open(&self, host: &Host, purpose: Purpose) -> anyhow::Result<Backup> {
-        let Self { location, to, concurrency, elsewhere } = self;
-        let from = location.open_cluster(host).await?.for_class(Class::Bulk);
+    pub async fn ends(&self, host: &Host) -> anyhow::Result<Ends> {
+        let (from, identity) = open_source(host, &self.location).await?;
+        Ok(Ends { from, identity, there: self.location.beside(&self.to, self.elsewhere.clone()) })
+    }
+
+    /// Reserves the target for the source's backups, or for a standby.
+    pub async fn open(&self, host: &Host, ends: &Ends, standby: Standby<'_>) -> anyhow::Result<Backup> {
+        let (Self { location, to, concurrency, .. }, Ends { from, identity, there }) = (self, ends);
         ensure!(
-            purpose == Purpose::Backup || bucket::format::active() >= STANDBY_FORMAT,
+            standby.is_none() || bucket::format::active() >= STANDBY_FORMAT,
             "a standby needs format {STANDBY_FORMAT}: upgrade the source's nodes, and run `bucketbound upgrade --finish`"
         );
-        let is_standby = Target::new(host, &from).standing().await.is_ok_and(|it| it == Standing::Standby);
+        let is_standby = Target::new(host, from).standing().await.is_ok_and(|it| it == Standing::Standby);
         ensure!(!is_standby, "{} is a standby: copy from its primary, or promote it first", location.place());
-        let visitor = visitor(host, &from).await?;
-        // For a copy of a bucket, the original's nodes would say what the original holds.
-        visitor.serving().await.ok_or(BackupError::NoNodes)?;
-        let source = Source::new(host, &from, visitor);
-        let identity = Identity::number(location, &from, &ClusterKey::read(&from).await?).await;
-        let there = location.beside(to, elsewhere.clone());
+        let source = running_source(host, from).await?;
         let open = async {
-            apart::expect(host, &from, location, &there).await?;
-            open_target(host, &there, identity, purpose).await
+            apart::expect(host, from, location, there).await?;
+            open_target(host, there, *identity, standby).await
         };
         let target = open.await.with_context(|| format!("refusing {to}"))?;
+        if let Some((succession, purpose)) = standby {
+            let registered = location.reach(host, from, succession.register(purpose)).await;
+            registered.context("a standby needs the right to write its source's bucket, in order to fence it")?;
+        }
         let (concurrency, scrutiny) = (usize::from(*concurrency), Scrutiny::EveryByte);
         Ok(Backup { host: host.clone(), source, target, concurrency, scrutiny })
     }
 }
 
-async fn open_target(
-    host: &Host,
-    location: &Location,
-    source: u64,
-    purpose: Purpose,
-) -> anyhow::Result<Target> {
+/// With its identity.
+pub async fn open_source(host: &Host, location: &Location) -> anyhow::Result<(Bucket, u64)> {
+    let from = location.open_cluster(host).await?.for_class(Class::Bulk);
+    let identity = Identity::number(location, &from, &ClusterKey::read(&from).await?).await;
+    Ok((from, identity))
+}
+
+pub async fn running_source(host: &Host, from: &Bucket) -> anyhow::Result<Source> {
+    let visitor = visitor(host, from).await?;
+    // For a copy of a bucket, the original's nodes would say what the original holds.
+    visitor.serving().await.ok_or(BackupError::NoNodes)?;
+    Ok(Source::new(host, from, visitor))
+}
+
+async fn open_target(host: &Host, location: &Location, source: u64, standby: Standby<'_>) -> anyhow::Result<Target> {
     let bucket = location.open(host)?.for_class(Class::Bulk);
     // A rival shipper may be reserving it, so we look for that after we have listed. One that was killed may have left a probe.
     let is_foreign = |key: &str| key.split('/').nth(1) != Some("probe");
     let first = async {
-        match purpose {
-            Purpose::Standby => bucket.first("", is_foreign).await,
-            Purpose::Backup => bucket.get(FORMAT_KEY).await.and(None),
+        match standby {
+            Some(_) => bucket.first("", is_foreign).await,
+            None => bucket.get(FORMAT_KEY).await.and(None),
         }
     };
     let (first, target) = (location.reach(host, &bucket, first).await?, Target::new(host, &bucket));
-    let reserve = async {
-        // The probe writes, so a wrong place is refused first.
-        if !target.is_reserved(source).await?
-            && let Some(first) = first
-        {
-            anyhow::bail!("it is not empty: it holds {}", first.key);
-        }
-        location.probe(host, &bucket).await?;
-        target.reserve(source).await?;
-        give_format_and_key(&bucket).await
+    // The probe writes, so a wrong place is refused first.
+    let is_seeded = match (target.is_reserved(source).await, first) {
+        (Err(BackupError::Standby), _) if standby.is_some() => true,
+        (Ok(false), Some(first)) => anyhow::bail!("it is not empty: it holds {}", first.key),
+        (is_reserved, _) => is_reserved.map(|_| false)?,
     };
-    match reserve.await {
-        Err(error)
-            if purpose == Purpose::Standby && matches!(error.downcast_ref(), Some(BackupError::Standby)) =>
-        {
-            Ok(target)
-        }
-        reserved => reserved.map(|()| target),
+    if let Some((succession, purpose)) = standby {
+        succession.expect(purpose).await?;
     }
+    if !is_seeded {
+        location.probe(host, &bucket).await?;
+        match target.reserve(source).await {
+            Err(BackupError::Standby) if standby.is_some() => return Ok(target),
+            reserved => reserved?,
+        }
+        give_format_and_key(&bucket).await?;
+    }
+    Ok(target)
 }
 
 /// It gets a key of its own, so nodes that serve it cannot pass for the source's.

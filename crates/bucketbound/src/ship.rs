@@ -1,33 +1,68 @@
-//! `ship`: keeps a standby up to date. [`node::Shipper`] says how.
+//! `ship`: keeps a standby up to date, and retires the source once that has been promoted. [`node::Shipper`] says how.
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use host::Host;
-use node::Shipper;
-use values::Zone;
+use node::{Purpose, Shipper, Succession, Target};
+use protocol::Timestamp;
 
 use crate::{
     progress,
-    route::{Purpose, Route},
+    promote::spell,
+    route::{Ends, Route},
 };
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// Make a standby to rehearse with. Its promotion never stops the source, whose bucket is only read
+    #[arg(long, env = "BUCKETBOUND_DRILL")]
+    drill: bool,
+    /// Make a real standby though the source has one already. The promotion of either stops the source
+    #[arg(long, env = "BUCKETBOUND_ADDITIONAL", conflicts_with = "drill")]
+    additional: bool,
     #[command(flatten)]
     route: Route,
 }
 
-pub async fn run(Args { route }: Args) -> anyhow::Result<()> {
-    let (backup, to) = (route.open(&Host::real(), Purpose::Standby).await?, &route.to);
+pub async fn run(Args { drill, additional, route }: Args) -> anyhow::Result<()> {
+    let purpose = match (drill, additional) {
+        (true, _) => Purpose::Drill,
+        (_, true) => Purpose::Additional,
+        _ => Purpose::Standby,
+    };
+    let host = &Host::real();
+    let ends = route.ends(host).await?;
+    let Ends { from, there, identity } = &ends;
+    let (bucket, place) = (there.open(host)?, there.place());
+    let target = &Target::new(host, &bucket);
+    let succession = Succession { host, source: from, target, place };
+    // This needs none of the source's nodes, and had better come before they are back.
+    let promoted = there.reach(host, &bucket, target.promoted_as_of()).await;
+    if let Some(moment) = promoted.with_context(|| format!("refusing {place}"))??
+        && !drill
+        && target.expect_to_replace(*identity).await.is_ok()
+    {
+        return conclude(succession, moment).await;
+    }
+
+    let backup = route.open(host, &ends, Some((succession, purpose))).await?;
     let (shipper, bar) =
         (Shipper { backup, part_bytes: Shipper::PART_BYTES }, progress::bar("Seeding databases", "pos", 0));
-    shipper.seed(progress::counting(&bar)).await?;
+    shipper.seed(purpose, progress::counting(&bar)).await?;
     bar.finish_and_clear();
     drop(bar);
+    // A rival may have seeded it for the other purpose.
+    succession.expect(purpose).await.with_context(|| format!("refusing {place}"))?;
     println!(
-        "{to} is a standby, and is kept up to date until this is stopped. Run nodes on it, which apply what is shipped."
+        "{place} is a standby, and is kept up to date until this is stopped. Run nodes on it, which apply what is shipped."
     );
-    let moment = Zone::UTC.spell_moment(shipper.run().await?.micros());
-    bail!(
-        "{to} has been promoted as of {moment}, and lacks whatever the source has committed since. Stop the source's nodes"
-    )
+    conclude(succession, shipper.run().await?).await
+}
+
+async fn conclude(succession: Succession<'_>, moment: Timestamp) -> anyhow::Result<()> {
+    let promoted = format!("{} has been promoted as of {}", succession.place, spell(moment));
+    eprintln!("{promoted}.");
+    match succession.conclude(moment).await? {
+        true => bail!("{promoted}. The source has been fenced, and takes no more writes"),
+        false => bail!("{promoted}. It does not replace the source, which goes on"),
+    }
 }

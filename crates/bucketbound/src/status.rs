@@ -49,13 +49,19 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         let standby = Standby::read(&host, &bucket).await?;
         standby.iter().filter(|_| !args.json).for_each(Standby::show);
+        let is_fenced = protocol::retirement::progress(&bucket).await;
+        match is_fenced.filter(|_| !args.json) {
+            Some(true) => println!("A standby has taken this cluster's place. It is fenced, and takes no writes.\n"),
+            Some(false) => println!("This cluster is being fenced. If that was cut short, run `promote --fence` again.\n"),
+            None => {}
+        }
         if args.json {
             let entries = nodes.iter().map(|(address, status)| json!({"address": address, "status": status}));
             let dollars: f64 = answering(&nodes).map(|node| node.requests.dollars()).sum();
             let history = History::read(&host, &bucket, &nodes).await?;
             println!(
                 "{:#}",
-                json!({"nodes": entries.collect::<Vec<_>>(), "dollars": dollars, "history": history, "map": map, "standby": standby})
+                json!({"nodes": entries.collect::<Vec<_>>(), "dollars": dollars, "history": history, "map": map, "standby": standby, "fenced": is_fenced == Some(true)})
             );
         } else if nodes.is_empty() {
             if let Err(why) = Target::new(&host, &bucket).standing().await?.expect_cluster() {
@@ -294,11 +300,13 @@ struct Standby {
     applied: String,
     applied_lag_seconds: f64,
     is_being_promoted: bool,
+    is_drill: bool,
 }
 
 impl Standby {
     async fn read(host: &Host, bucket: &Bucket) -> anyhow::Result<Option<Self>> {
-        let Some(windows) = Target::new(host, bucket).windows().await? else { return Ok(None) };
+        let target = Target::new(host, bucket);
+        let Some(windows) = target.windows().await? else { return Ok(None) };
         let (applied, shipped) = (windows.backlog().await?.applied, windows.newest().await?);
         let lag = |moment| Timestamp::from_micros(host.wall_micros()).since(moment).as_secs_f64();
         Ok(Some(Self {
@@ -307,6 +315,7 @@ impl Standby {
             applied: spell(applied.through),
             applied_lag_seconds: lag(applied.through),
             is_being_promoted: shipped.is_final,
+            is_drill: target.is_drill().await? == Some(true),
         }))
     }
 
@@ -316,6 +325,9 @@ impl Standby {
             "This is a standby. It has been shipped up to {shipped}, which is {shipped_lag_seconds:.1} s ago."
         );
         println!("Its nodes have applied up to {applied}, which is {applied_lag_seconds:.1} s ago.");
+        if self.is_drill {
+            println!("It is a drill, so its promotion stops no primary.");
+        }
         if self.is_being_promoted {
             println!("It has been promoted, and takes clients once they have applied the rest.");
         }

@@ -56,6 +56,11 @@ fn nodes_die() {
 }
 
 #[test]
+fn a_standby_takes_over_and_nothing_is_lost() {
+    run(72, &["--standby", "--together", "0", "--faults", "kill,short-pause,partition"]);
+}
+
+#[test]
 fn nodes_sleep_and_clocks_lie() {
     chaos(2, &["--together", "0", "--faults", "short-pause,frozen-pause,clock-jump,clock-drift"]);
 }

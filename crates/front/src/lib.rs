@@ -259,6 +259,11 @@ impl Front {
         self.registry.is_standby.store(is_standby, std::sync::atomic::Ordering::SeqCst);
     }
 
+    /// Ends every session. From now on, only one that begins as of a past moment may log in.
+    pub fn retire(&self) {
+        self.registry.retire();
+    }
+
     /// Takes connections again after [`Front::turn_away`].
     pub fn reopen(&self) {
         self.registry.reopen();

@@ -36,6 +36,7 @@ pub struct Registry {
     /// When sessions inside a transaction have had their time, in nanoseconds. Zero unless draining.
     draining: AtomicU64,
     pub is_standby: std::sync::atomic::AtomicBool,
+    is_retired: std::sync::atomic::AtomicBool,
     left: Notify,
     pub waits: crate::waits::Waits,
     pub occupations: crate::waits::Occupations,
@@ -259,6 +260,7 @@ impl Registry {
             seated: Mutex::default(),
             draining: AtomicU64::new(0),
             is_standby: false.into(),
+            is_retired: false.into(),
             left: Notify::new(),
             waits: Default::default(),
             occupations: Default::default(),
@@ -275,6 +277,22 @@ impl Registry {
                 CANNOT_CONNECT_NOW,
                 "this cluster is a standby, and takes clients once it has been promoted"
             );
+        }
+        Ok(())
+    }
+
+    pub fn retire(&self) {
+        let seated = self.seated.lock();
+        self.is_retired.store(true, SeqCst);
+        let message = "terminating connection because a standby has taken this cluster's place";
+        seated.lines.values().for_each(|line| line.end(message));
+    }
+
+    /// For a login that names no past moment.
+    pub fn check_in_service(&self) -> Result<()> {
+        if self.is_retired.load(SeqCst) {
+            let error = SqlError::new(SqlState::CANNOT_CONNECT_NOW, "a standby has taken this cluster's place");
+            return Err(error.with_hint("To read what it held, connect with options=-cbucketbound.as_of=now."));
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ use crate::{
     registry::Seat,
     roles::{ADMINISTRATOR, Access},
     scram::Verifier,
-    settings::{READS, Settings},
+    settings::{AS_OF, READS, Settings},
     tls::Certificate,
     wire::{Fields, Replies},
 };
@@ -192,6 +192,11 @@ async fn seat<'a>(
 
     let settings =
         initial_settings(front, &access, startup, backend.now().unwrap_or_else(|| front.host.wall_micros()));
+    // A role's default does not count, since its client would not know.
+    let is_named = startup.settings.iter().any(|(name, _)| name.eq_ignore_ascii_case(AS_OF));
+    if !is_named || settings.as_ref().is_ok_and(|it| it.as_of.is_none()) {
+        front.registry.check_in_service()?;
+    }
     // A grant is never for an earlier database of its name.
     let as_of = settings.as_ref().ok().and_then(|it| it.as_of).filter(|_| access.only_databases().is_none());
     if !is_there(backend, &database, as_of).await? {

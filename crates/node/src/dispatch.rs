@@ -323,6 +323,10 @@ impl Incarnation {
         deadline: Deadline,
         cancel: &Cancel,
     ) -> Result<Option<Arc<Shard>>, Refusal> {
+        // Its answer could lack what the new primary has acknowledged. A login needs the roles.
+        if self.shared.is_retired() && task.runs_in_present() && *shard.0 != *front::ROLES_DATABASE {
+            self.shared.expect_in_service()?;
+        }
         let (patience, mut is_open) = (task.patience_for_opening(deadline.left(self.host.now())), false);
         let entered = {
             let admitted = pin!(async {

@@ -136,6 +136,7 @@ impl Incarnation {
                 }
             }
         };
+        shared.heed_retirement(&members);
         if probation.as_ref().is_none_or(|it| !it.is_cut_off) {
             shared.front.reopen();
         }
@@ -376,6 +377,7 @@ impl Incarnation {
             self.cleanup.follow(&roster);
             self.heir.follow(&roster);
             self.shared.note_departures(&roster.gone);
+            self.shared.heed_retirement(&self.members);
             self.members.changed().await;
         }
     }

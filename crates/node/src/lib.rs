@@ -59,6 +59,7 @@ pub use rpc::{
 };
 pub use shipping::{
     shipper::Shipper,
+    succession::{Purpose, Succession},
     windows::{Window, Windows},
 };
 
@@ -115,6 +116,7 @@ impl Node {
             departures: Default::default(),
             claims: Default::default(),
             is_primary: tokio::sync::SetOnce::new_with((!config.is_standby).then_some(())),
+            is_retired: false.into(),
             metrics,
             started_at,
             budget,

@@ -1,6 +1,9 @@
 //! What a node keeps from one incarnation to the next, and what each incarnation hands to its parts.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicBool, Ordering::SeqCst},
+};
 
 use bucket::Bucket;
 use front::Front;
@@ -9,12 +12,13 @@ use host::{Host, Instant, Network, UnderWay};
 use pages::PageStore;
 use protocol::{Clock, Decisions, IncarnationId, Log, Members, Retention};
 use sql::Engine;
+use values::SqlState;
 
 use crate::{
     budget::Budget,
     config::Config,
     metrics::Metrics,
-    rpc::{claims::Claims, refusal::Cause},
+    rpc::{claims::Claims, refusal::{Cause, Refusal}},
 };
 
 /// See [`Front::drop_leftovers`].
@@ -39,6 +43,8 @@ pub struct Shared {
     pub departures: parking_lot::Mutex<Vec<IncarnationId>>,
     /// Set from the start, or else once our standby has been promoted.
     pub is_primary: tokio::sync::SetOnce<()>,
+    /// Set once we have seen that a standby has [taken our cluster's place](protocol::retirement).
+    pub is_retired: AtomicBool,
     pub metrics: Metrics,
     pub started_at: Instant,
     pub budget: Budget,
@@ -65,6 +71,30 @@ impl Shared {
     /// For what only a primary may do. Whoever asks it of us has heard of the promotion first, and should try again.
     pub fn expect_primary(&self) -> Result<(), Cause> {
         if self.is_standby() { Err(Cause::Moving) } else { Ok(()) }
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.is_retired.load(SeqCst)
+    }
+
+    /// An incarnation must call this before it serves. One that learns of it only later is about to be sealed.
+    pub fn heed_retirement(&self, members: &Members) {
+        if let Some(shipped) = members.retired()
+            && !self.is_retired.swap(true, SeqCst)
+        {
+            tracing::warn!("a standby has taken this cluster's place, so only its past can be read");
+            self.retention.hold_at(Some(shipped));
+            self.front.retire();
+        }
+    }
+
+    /// For a write, or a read of the present. The client's next connection finds the new primary.
+    pub fn expect_in_service(&self) -> Result<(), Refusal> {
+        if self.is_retired() {
+            let message = "the transaction was not committed: a standby has taken this cluster's place";
+            return Err(Refusal::failed(SqlState::RETRY, message));
+        }
+        Ok(())
     }
 
     pub fn note_departures(&self, gone: &[IncarnationId]) {

@@ -90,6 +90,9 @@ impl Audit {
         if keys::parse_mark(key).is_some() || keys::parse_bar(key).is_some() {
             return envelope::unwrap(key, body).map(|()| true);
         }
+        if keys::parse_retired(key).is_some() || keys::parse_standby(key).is_some() {
+            return envelope::unwrap(key, body).map(|()| true);
+        }
         if keys::map_number(key).is_some() {
             return crate::OwnerMap::decode(key, body).map(|_| true);
         }

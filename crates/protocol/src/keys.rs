@@ -9,12 +9,14 @@
 //! cluster/peers/<key>-<address>         from format 14, each node's own key
 //! cluster/retention/<number>            how much of the past is kept; newest first
 //! cluster/revocation/<generation>       the roles had lost some right by this generation; only the last is kept
+//! cluster/standbys/<place>              from format 14; the promotion of the standby there retires this cluster
 //! cluster/backup..., <hash>/backup/...   only in a bucket that backups have gone to
 //! audit/<time>-<random>                 lines of the audit log that standard error did not take; only operators read them
 //! nodes/<incarnation>-at-<node>-<address>   heartbeat; also -gone
 //! nodes/-time-<moment>                  the latest moment that a client has been told
 //! nodes/map-<number>                    which nodes should own databases; from format 14; only the last is kept
 //! nodes/upgrade-<format>                the bar: no build may run that cannot read this format
+//! nodes/retired-<moment>                a standby has taken over, so no node that joins may write; -sealed once no other can
 //! cluster/groups                        every database is in a directory
 //! <group's first digits>/lease/<group>/<epoch>-<revision>.main   directories, newest first; each has a copy, !witness
 //! <hash>/db/..., <hash>/witness/...     the leases that each shard had in formats 9 to 11
@@ -152,6 +154,27 @@ pub(crate) fn bar(format: u8) -> String {
 
 pub(crate) fn parse_bar(key: &str) -> Option<u8> {
     key.strip_prefix(NODES)?.strip_prefix("upgrade-")?.parse().ok().filter(|&format| bar(format) == key)
+}
+
+pub const RETIRED: &str = "nodes/retired-";
+
+pub(crate) fn retired(shipped: Timestamp, is_sealed: bool) -> String {
+    format!("{RETIRED}{:020}{}", shipped.0, if is_sealed { "-sealed" } else { "" })
+}
+
+pub(crate) fn parse_retired(key: &str) -> Option<(Timestamp, bool)> {
+    let shipped = Timestamp(key.strip_prefix(RETIRED)?.get(..20)?.parse().ok()?);
+    [false, true].into_iter().find(|&is_sealed| retired(shipped, is_sealed) == key).map(|it| (shipped, it))
+}
+
+pub const STANDBYS: &str = "cluster/standbys/";
+
+pub fn standby(place: &str) -> String {
+    format!("{STANDBYS}{}", escape(place))
+}
+
+pub fn parse_standby(key: &str) -> Option<String> {
+    unescape(key.strip_prefix(STANDBYS)?).filter(|place| standby(place) == key)
 }
 
 pub(crate) fn time_mark(moment: Timestamp) -> String {

@@ -14,7 +14,7 @@
 //! Imports run one way: `ownership` uses `recovery`, which uses `wal`, which uses `commit`.
 //! `membership` uses only `wal`, and no other folder uses it, because safety never depends on its guesses.
 //! [`Clock`] gives every write its moment, and [`Retention`] says how long a moment is kept.
-//! [`keys`] lists every object in the bucket, and [`Audit`] checks a stopped cluster's objects against
+//! [`retirement`] stops a primary for its standby. [`keys`] lists every object in the bucket, and [`Audit`] checks a stopped cluster's objects against
 //! each other.
 //!
 //! Assertions guard this node's own bookkeeping, and stay on in release builds: a node that stops costs
@@ -30,6 +30,7 @@ mod ownership;
 mod pacer;
 mod recovery;
 mod retention;
+pub mod retirement;
 mod signpost;
 mod stored;
 mod tuning;
@@ -52,7 +53,7 @@ pub use ownership::{
     Arrival, Chores, Directory, HeadStart, Lease, Opened, Rebuild, Rebuilt, Record, Recovered, Snapshots,
     Succession, all_groups, await_conversion_allowed, convert, found_groups, groups_in,
 };
-pub use recovery::{LogRecovery, Preview, RecoveryPeers, SealedLog};
+pub use recovery::{Alone, LogRecovery, Preview, RecoveryPeers, SealedLog};
 pub use retention::{Following, Policy, Retention};
 pub use stored::{Damage, Stored};
 pub use tuning::Tuning;

@@ -9,7 +9,13 @@
 
 mod following;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use bucket::{
     Bucket, Created,
@@ -100,6 +106,8 @@ pub struct Retention {
     shared: Mutex<(u64, u64)>,
     /// The groups that we have asked to [enrol](Retention::enrol).
     newcomers: Mutex<Roll>,
+    /// See [`Retention::hold_at`].
+    held_at: AtomicU64,
 }
 
 impl Retention {
@@ -115,6 +123,7 @@ impl Retention {
             shared_turns: tokio::sync::Semaphore::new(SHARED_AT_ONCE),
             shared: Mutex::default(),
             newcomers: Mutex::default(),
+            held_at: u64::MAX.into(),
         })
     }
 
@@ -219,8 +228,14 @@ impl Retention {
         policy.horizon.max(self.kept_from(self.clock.now(), policy.period))
     }
 
+    /// Has the period end at this moment at the latest, or with `None` at the present again.
+    pub fn hold_at(&self, moment: Option<Timestamp>) {
+        self.held_at.store(moment.map_or(u64::MAX, |it| it.0), SeqCst);
+    }
+
     /// The start of a period that ends `now`, as far as this machine's own clocks agree that it does.
     fn kept_from(&self, now: Timestamp, period: Duration) -> Timestamp {
+        let now = now.min(Timestamp(self.held_at.load(SeqCst)));
         if period.is_zero() { now } else { now.min(self.clock.vouched_time(period)).minus(period) }
     }
 

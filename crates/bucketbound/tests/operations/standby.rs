@@ -1,4 +1,4 @@
-//! `ship`, a second cluster that follows, and `promote --force`.
+//! `ship`, a second cluster that follows, and `promote`.
 
 use std::{
     path::Path,
@@ -8,7 +8,7 @@ use std::{
 use anyhow::Result;
 use futures::future::try_join_all;
 use lab::{
-    client::Connection,
+    client::{Connection, Login},
     cluster::{Cluster, NodeOptions, Options, Storage},
 };
 use serde_json::Value;
@@ -25,11 +25,22 @@ async fn beside(primary: &Cluster, place: &str, dir: &Path) -> Result<Cluster> {
 }
 
 fn ship(primary: &Cluster) -> Run {
+    ship_with(primary, &["--to", STANDBY])
+}
+
+fn ship_with(primary: &Cluster, flags: &[&str]) -> Run {
     let mut ship = tokio::process::Command::new(BINARY);
-    Run::start(
-        ship.args(["ship", "--bucket", &primary.location(), "--to", STANDBY])
-            .envs(primary.variables("shipper")),
-    )
+    Run::start(ship.args(["ship", "--bucket", &primary.location()]).args(flags).envs(primary.variables("shipper")))
+}
+
+async fn refusal_at(cluster: &Cluster, node: usize) -> String {
+    connect(cluster, node).await.err().map(|it| it.to_string()).unwrap_or_default()
+}
+
+/// A session that names a moment, which is all that a fenced cluster lets in.
+async fn connect_as_of(cluster: &Cluster, moment: &str) -> Result<Connection> {
+    let stream = tokio::net::TcpStream::connect(cluster.node(0).sql).await?;
+    Ok(Connection::open_with(stream, &Login::default(), Some(("bucketbound.as_of", moment))).await?)
 }
 
 /// Returns once the standby's status names a moment, `shipped` or `applied`, that holds every commit so far.
@@ -82,7 +93,7 @@ async fn a_standby_that_is_promoted_under_load_holds_one_moment_of_its_primary()
         first.kill().await;
         let second = ship(&primary);
         until(&standby, "applied", sql).await?;
-        let refusal = connect(&standby, 0).await.err().map(|it| it.to_string()).unwrap_or_default();
+        let refusal = refusal_at(&standby, 0).await;
         assert!(refusal.contains("57P03") && refusal.contains("standby"), "{refusal}");
         assert!(complaint(&standby, &["promote"]).await?.contains("--force"));
         assert!(complaint(&primary, &["backup", "--to", STANDBY]).await?.contains("is a standby"));
@@ -91,9 +102,10 @@ async fn a_standby_that_is_promoted_under_load_holds_one_moment_of_its_primary()
                 .await?
                 .contains("is a standby")
         );
+        // It would fence the primary under its clients.
+        second.kill().await;
         let promoted: Value =
             serde_json::from_str(&printed(&standby, &["promote", "--force", "--json"]).await?)?;
-        second.ended().await.exits(1).says("has been promoted as of");
         anyhow::Ok(promoted["moment"].to_string().replace('"', "'"))
     };
     let moment = tokio::select! {
@@ -120,7 +132,9 @@ async fn a_standby_that_is_promoted_under_load_holds_one_moment_of_its_primary()
 
     insist(promoted, "UPDATE copy.notes SET note = 'again'; UPDATE m0.t SET cents = 0").await?;
     assert!(printed(&standby, &["promote", "--force"]).await?.contains("a cluster already"));
-    assert!(complaint(&primary, &["ship", "--to", STANDBY]).await?.contains("has been promoted"));
+    let said = complaint(&primary, &["ship", "--to", STANDBY]).await?;
+    assert!(said.contains("has been promoted") && said.contains("has been fenced"), "{said}");
+    assert!(sql.query("UPDATE m0.t SET cents = 0").await.is_err());
     standby.stop().await;
     let verified = printed(&standby, &["verify"]).await?;
     assert!(!verified.contains("not ours"), "{verified}");
@@ -176,4 +190,117 @@ async fn a_wrong_target_is_refused_before_anything_is_written() -> Result<()> {
     // What it had sent may yet land.
     tokio::time::sleep(SECOND).await;
     refuses(&other, "another cluster").await
+}
+
+/// The manual's page: rehearse, fail over without loss, and go back.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drill_leaves_the_primary_alone_and_a_fence_moves_it_there_and_back() -> Result<()> {
+    const DRILL: &str = "s3://bucketbound/drill";
+    const BACK: &str = "s3://bucketbound/back";
+    let dirs = [(); 4].map(|()| tempfile::tempdir().expect("there is a temporary folder"));
+    let primary = Cluster::start(without_latency(dirs[0].path(), 2)).await?;
+    let (standby, drill) = (beside(&primary, STANDBY, dirs[1].path()).await?, beside(&primary, DRILL, dirs[2].path()).await?);
+    let (sql, east) = (&mut connect(&primary, 0).await?, &primary.location());
+    insist(sql, "CREATE DATABASE shop; CREATE TABLE shop.t AS SELECT 0 AS cents").await?;
+    let shipper = ship(&primary);
+    until(&standby, "shipped", sql).await?;
+    assert!(complaint(&standby, &["promote", "--fence", east]).await?.contains("none of its nodes is running"));
+    standby.add_node(NodeOptions::default()).await?;
+
+    assert!(complaint(&primary, &["ship", "--to", DRILL]).await?.contains("has a standby already"));
+    assert!(bucket_of(&drill)?.list("", None).await.is_empty());
+    assert!(complaint(&primary, &["ship", "--to", STANDBY, "--drill"]).await?.contains("a real standby"));
+    let rehearsal = ship_with(&primary, &["--to", DRILL, "--drill"]);
+    until(&drill, "shipped", sql).await?;
+    drill.add_node(NodeOptions::default()).await?;
+    assert!(complaint(&primary, &["ship", "--to", DRILL, "--additional"]).await?.contains("is a drill"));
+    assert!(complaint(&drill, &["promote", "--fence", east]).await?.contains("is a drill"));
+    printed(&drill, &["promote", "--force"]).await?;
+    rehearsal.ended().await.exits(1).says("does not replace the source");
+    for wrong in [&["promote", "--fence", east][..], &["promote", "--fence", STANDBY]] {
+        assert!(complaint(&drill, wrong).await?.contains("replaces no primary"));
+    }
+    assert!(complaint(&primary, &["ship", "--to", DRILL, "--additional"]).await?.contains("has been promoted"));
+    assert!(complaint(&standby, &["promote", "--fence", DRILL]).await?.contains("another cluster"));
+    assert!(complaint(&standby, &["promote", "--fence", STANDBY]).await?.contains("another cluster"));
+    assert!(complaint(&primary, &["promote", "--fence", STANDBY]).await?.contains("no backup"));
+    assert!(!printed(&primary, &["status"]).await?.contains("fenced"));
+    drill.stop().await;
+
+    // Each payment is acknowledged, until one fails. Only that one's outcome may be unknown.
+    let pay_and_move = async |from: &Cluster, to: &Cluster| -> Result<()> {
+        let sql = &mut connect(from, 0).await?;
+        let mut paid: i64 = ask(sql, "SELECT cents FROM shop.t").await.parse()?;
+        let pay = async {
+            while sql.query("UPDATE shop.t SET cents = cents + 1").await.is_ok() {
+                paid += 1;
+            }
+        };
+        let promote = async { printed(to, &["promote", "--fence", &from.location()]).await };
+        let said = futures::join!(promote, pay).0?;
+        assert!(said.contains("its nodes take clients") && said.contains("nothing was lost"), "{said}");
+        let found: i64 = ask(&mut connect(to, 0).await?, "SELECT cents FROM shop.t").await.parse()?;
+        assert!([paid, paid + 1].contains(&found), "{found} of {paid} payments");
+        assert!(refusal_at(from, 0).await.contains("57P03"));
+        assert!(printed(from, &["status"]).await?.contains("It is fenced"));
+        Ok(())
+    };
+    pay_and_move(&primary, &standby).await?;
+    shipper.ended().await.exits(1).says("has been fenced");
+
+    let back = beside(&primary, BACK, dirs[3].path()).await?;
+    let shipper = ship_with(&standby, &["--to", BACK]);
+    until(&back, "shipped", &mut connect(&standby, 0).await?).await?;
+    back.add_node(NodeOptions::default()).await?;
+    shipper.kill().await;
+    pay_and_move(&standby, &back).await?;
+
+    // A shipper that was forgotten fences only what it has fenced before.
+    assert!(complaint(&primary, &["ship", "--to", STANDBY]).await?.contains("has been fenced"));
+    insist(&mut connect(&back, 0).await?, "UPDATE shop.t SET cents = 0").await?;
+    for node in primary.nodes() {
+        node.kill().await;
+    }
+    assert!(!printed(&primary, &["verify"]).await?.contains("not ours"));
+    Ok(())
+}
+
+/// The region is lost with its shipper. Its bucket comes back, and is fenced before any node does.
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_forced_promotion_has_lost_is_listed_at_the_fenced_primary() -> Result<()> {
+    let (dir, standby_dir) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let primary = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let (sql, standby) = (&mut connect(&primary, 0).await?, beside(&primary, STANDBY, standby_dir.path()).await?);
+    insist(sql, "CREATE DATABASE m1; CREATE TABLE m1.payments AS SELECT 'kept' AS key").await?;
+    insist(sql, "ALTER SYSTEM SET bucketbound.retention = '30 s'").await?;
+    let shipper = ship(&primary);
+    until(&standby, "shipped", sql).await?;
+    standby.add_node(NodeOptions::default()).await?;
+    shipper.kill().await;
+    // What it had sent may yet land, but holds nothing that comes now.
+    insist(sql, "INSERT INTO m1.payments VALUES ('lost')").await?;
+    primary.node(0).kill().await;
+
+    let said = complaint(&standby, &["promote", "--fence", &primary.location()]).await?;
+    assert!(said.contains("one node of the primary"), "{said}");
+    let promoted: Value = serde_json::from_str(&printed(&standby, &["promote", "--force", "--json"]).await?)?;
+    let said = printed(&standby, &["promote", "--fence", &primary.location()]).await?;
+    assert!(said.contains("has been fenced") && !said.contains("nothing was lost"), "{said}");
+
+    // The retention has passed, but counts back from the promotion.
+    tokio::time::sleep(30 * SECOND).await;
+    primary.node(0).restart(lab::cluster::Cache::Empty).await?;
+    assert!(refusal_at(&primary, 0).await.contains("57P03"));
+    assert!(connect_as_of(&primary, "now").await?.query("RESET ALL; DELETE FROM m1.payments").await.is_err());
+    let url = format!("postgresql://postgres@{}?options=-cbucketbound.as_of%3Dnow", primary.node(0).sql);
+    let keys = async |flags: &[&str]| {
+        let mut query = tokio::process::Command::new(BINARY);
+        query.args(["query", "--url", &url, "--databases", "m*"]).args(flags);
+        let output = query.arg("SELECT key FROM payments").output().await?;
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        anyhow::Ok(String::from_utf8(output.stdout)?)
+    };
+    let (then, last) = (keys(&["--as-of", promoted["moment"].as_str().unwrap_or_default()]).await?, keys(&[]).await?);
+    assert_eq!(Vec::from_iter(last.lines().filter(|line| !then.contains(line))), ["m1,lost"]);
+    Ok(())
 }

@@ -9,6 +9,7 @@ mod clock;
 mod episode;
 mod fault;
 mod hostile;
+mod regions;
 mod remote;
 mod report;
 mod rig;
@@ -30,7 +31,7 @@ pub use report::Report;
 pub use rig::Rig;
 pub use wires::Wires;
 
-use self::episode::Episode;
+use self::{episode::Episode, regions::Standby};
 use crate::{
     bucket::{Capacity, Latency},
     client::Login,
@@ -82,6 +83,9 @@ pub struct Args {
     /// Leave out those clients, and keep no past unless nodes collect lazily
     #[arg(long, env = "BUCKETBOUND_PRESENT_ONLY", conflicts_with = "retention")]
     present_only: bool,
+    /// Ship to a standby throughout, end with `promote --fence`, and read everything back there
+    #[arg(long, env = "BUCKETBOUND_STANDBY", conflicts_with = "retention")]
+    standby: bool,
     /// Report recovery times, but fail only on the promises. For machines that are not quiet
     #[arg(long, env = "BUCKETBOUND_PROMISES_ONLY")]
     promises_only: bool,
@@ -151,9 +155,11 @@ async fn experiment(args: &Args) -> anyhow::Result<Report> {
     let node = NodeOptions { args: eager.into_iter().collect(), ..NodeOptions::default() };
     let nodes = vec![node; args.nodes.into()];
     let options = Options { binary: std::env::current_exe()?, dir: dir.clone(), storage, nodes };
-    let rig = Rig::start(options, shape(args.nodes.into(), args.databases, args.clients), seed).await?;
+    let rig = Rig::start(options.clone(), shape(args.nodes.into(), args.databases, args.clients), seed).await?;
+    let mut standby = if args.standby { Some(Standby::seed(&rig, options).await?) } else { None };
     if !args.present_only {
-        let (readers, retention) = (args.clients.div_ceil(10), Some(args.retention));
+        let retention = if args.standby { regions::LEAST_RETENTION } else { args.retention };
+        let (readers, retention) = (args.clients.div_ceil(10), Some(retention));
         rig.workload.look_back(Hindsight { readers, copiers: 2, retention }).await?;
     }
 
@@ -170,10 +176,16 @@ async fn experiment(args: &Args) -> anyhow::Result<Report> {
         let (now, so_far) = (rig.workload.now().as_secs(), rig.workload.inspect(<[_]>::len));
         eprintln!("{now:>5} s  {so_far:>8} transactions  next: {}", names.join(" + "));
         episodes.push(Episode::run(&rig, &hand, &mut random).await?);
+        if let Some(standby) = &mut standby {
+            standby.disturb(&rig, &mut random).await?;
+        }
     }
 
     eprintln!("Killing every node, and reading everything back through fresh ones");
-    let (history, crashes) = rig.finish().await?;
+    let (history, crashes) = match standby {
+        Some(standby) => standby.take_over(&rig, &mut random).await?,
+        None => rig.finish().await?,
+    };
     rig.cluster.stop().await;
     let report = keep(&history, episodes, crashes, seed, &dir)?;
     if report.promises_kept {

@@ -14,7 +14,7 @@ use host::{Host, Stream};
 use parking_lot::Mutex;
 use tokio::{net::TcpStream, time::sleep};
 
-use super::{ClockSetting, clock, wires::Wires};
+use super::{ClockSetting, clock, regions::Clusters, wires::Wires};
 use crate::{
     cluster::{Cache, Cluster, Options},
     history::{Connect, History, Outcome, Shape, Workload, database_name},
@@ -35,6 +35,7 @@ pub struct Rig {
     alive: Vec<tokio::sync::Mutex<bool>>,
     excused: Mutex<Vec<Range<Duration>>>,
     crashes: Mutex<Vec<String>>,
+    targets: Arc<Mutex<Clusters>>,
 }
 
 impl Rig {
@@ -49,9 +50,11 @@ impl Rig {
             node.args.extend(["--clock-file".into(), clock_file(dir.clone(), index).display().to_string()]);
         }
         let cluster = Cluster::start(options).await?;
-        let addresses = cluster.sql_addresses();
+        let targets = Arc::new(Mutex::new(vec![cluster.sql_addresses()]));
+        let clusters = targets.clone();
         let connect: Connect = Arc::new(move |node| {
-            let address = addresses[node];
+            let clusters = clusters.lock();
+            let address = clusters[rand::random_range(0..clusters.len())][node];
             Box::pin(async move {
                 let stream = TcpStream::connect(address).await?;
                 stream.set_nodelay(true)?;
@@ -70,7 +73,13 @@ impl Rig {
             alive,
             excused: Mutex::default(),
             crashes: Mutex::default(),
+            targets,
         })
+    }
+
+    /// Each new connection goes to any one of these.
+    pub(super) fn direct(&self, clusters: Clusters) {
+        *self.targets.lock() = clusters;
     }
 
     pub fn nodes(&self) -> Range<usize> {
@@ -176,6 +185,10 @@ impl Rig {
         join_all(self.nodes().map(|node| self.kill(node))).await;
         self.workload.stop().await;
         self.revive_all(Cache::Empty).await?;
+        self.read_back().await
+    }
+
+    pub(super) async fn read_back(&self) -> anyhow::Result<(History, Vec<String>)> {
         let mut history = self.workload.finish().await;
         history.excused = self.excused.lock().clone();
         join_all(self.nodes().map(|node| self.kill(node))).await;

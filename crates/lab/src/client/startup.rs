@@ -41,7 +41,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         Self::open_with(stream, login, None).await
     }
 
-    pub(super) async fn open_with(
+    pub async fn open_with(
         stream: S,
         login: &Login,
         parameter: Option<(&str, &str)>,

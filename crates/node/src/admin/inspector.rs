@@ -7,8 +7,8 @@ use host::{Host, Map, TICK};
 use pages::{CacheConfig, Head, Image, PageError, PageStore};
 use parking_lot::Mutex;
 use protocol::{
-    Clock, Damage, Decisions, Directory, Epoch, GroupId, IncarnationId, LogRecovery, Position, Rebuild,
-    Record, RecoveryPeers, Resolver, ShardId, Stored, Succession, Term, Timestamp, TxnId, Version, keys,
+    Alone, Clock, Damage, Decisions, Directory, Epoch, GroupId, IncarnationId, LogRecovery, Rebuild,
+    Record, Resolver, ShardId, Succession, Timestamp, Version, keys,
 };
 use stores::Rehearsal;
 use tokio::sync::OnceCell;
@@ -35,25 +35,6 @@ pub struct Inspector {
     leases: Mutex<Map<GroupId, Arc<OnceCell<NextLease>>>>,
     /// What we seal here is sealed in memory only.
     pub resolver: Arc<Resolver>,
-}
-
-/// Takes every node for dead.
-struct Alone;
-
-impl RecoveryPeers for Alone {
-    async fn delegate(&self, _: IncarnationId) -> Option<u64> {
-        None
-    }
-    async fn consult(&self, _: &[TxnId]) {}
-    fn is_live(&self, _: IncarnationId) -> bool {
-        false
-    }
-    async fn dismiss(&self, _: Term, _: IncarnationId) -> Option<Stored> {
-        None
-    }
-    async fn heard_by(&self, _: IncarnationId, _: Term) -> Option<Position> {
-        None
-    }
 }
 
 impl Inspector {

@@ -18,7 +18,8 @@ impl Incarnation {
         let cordoned = cordoned
             .then(|| "it is shutting down, cut off from its peers, or was replaced for being slow".into());
         let standby = self.shared.is_standby().then(|| "it is part of a standby".into());
-        self.health.check().err().map(|cause| cause.to_string()).or(cordoned).or(standby)
+        let retired = self.shared.is_retired().then(|| "a standby has taken its cluster's place".into());
+        retired.or(self.health.check().err().map(|cause| cause.to_string())).or(cordoned).or(standby)
     }
 
     pub fn status(&self, most_shards: usize) -> NodeStatus {

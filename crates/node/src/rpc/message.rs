@@ -201,6 +201,15 @@ impl Task {
         }
     }
 
+    /// Whether a client's statements would run on the present.
+    pub fn runs_in_present(&self) -> bool {
+        match self {
+            Self::Step { part, .. } => part.all_statements().next().is_some(),
+            Self::Run(..) | Self::Coordinate(_) | Self::Lock(..) | Self::Copy(_) | Self::Reserve(..) => true,
+            _ => false,
+        }
+    }
+
     /// The latest time of day that its client's node has given to the new statements of its first part.
     pub fn dated(&self) -> Option<Timestamp> {
         let part = match self {

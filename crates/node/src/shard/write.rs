@@ -78,6 +78,7 @@ impl Writer {
         if prepare.is_none() {
             shard.state.lock().check_damage(&image, &delta)?;
         }
+        self.shared.expect_in_service()?;
         if stamp.is_none() {
             // The primary's next delta would not fit a page that we had changed ourselves.
             self.shared.expect_primary()?;

@@ -10,7 +10,7 @@ use host::{Host, TICK};
 use parking_lot::Mutex;
 use protocol::{IncarnationId, Members, ShardId, Timestamp};
 
-use super::windows::{Backlog, Runs, Window, Windows};
+use super::windows::{Backlog, POLL_FOR_WINDOW, Runs, Window, Windows};
 use crate::{
     admin::backup::{BackupError, Target},
     cluster::routes::Router,
@@ -27,7 +27,6 @@ use crate::{
 const SHARDS_AT_ONCE: usize = 4096;
 /// How often the others look whether they are first in line, or have been promoted. That is one GET.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-const POLL_FOR_WINDOW: Duration = Duration::from_millis(200);
 /// A rival may have applied and deleted the window that we are polling for.
 const POLLS: usize = 10;
 /// To delete takes four listings.

@@ -11,9 +11,10 @@
 //!
 //! > **Only a window that is stored under its number counts, and clients come in only once the last has been applied.**
 //!
-//! `models/standby.py` checks this.
+//! A promotion then [retires](succession) the primary, at once or as soon as a shipper can reach it. `models/standby.py` checks all this.
 
 pub mod applier;
 pub mod follower;
 pub mod shipper;
+pub mod succession;
 pub mod windows;

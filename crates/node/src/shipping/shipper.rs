@@ -8,10 +8,13 @@ use std::{convert::Infallible, time::Duration};
 use bucket::envelope::Corrupt;
 use futures::{StreamExt, TryStreamExt, stream};
 use pages::{Detached, Logged, PAGE_SIZE, PageError};
-use protocol::{ShardId, Timestamp, keys};
+use protocol::{ShardId, Timestamp, keys, retirement};
 use tokio::sync::{Semaphore, mpsc};
 
-use super::windows::{Runs, Window, Windows};
+use super::{
+    succession::Purpose,
+    windows::{POLL_FOR_WINDOW, Runs, Window, Windows},
+};
 use crate::{
     admin::backup::{Backup, BackupError, Standing},
     rpc::shipping::{Blob, Follows, Shipment, Shipped},
@@ -40,7 +43,7 @@ impl Shipper {
     pub const PART_BYTES: usize = 2 << 20;
 
     /// Makes the target a standby, unless it is one. It has been [reserved](crate::Target::reserve).
-    pub async fn seed(&self, progress: impl Fn(u64, u64)) -> Result<(), BackupError> {
+    pub async fn seed(&self, purpose: Purpose, progress: impl Fn(u64, u64)) -> Result<(), BackupError> {
         let target = &self.backup.target;
         while matches!(target.standing().await?, Standing::Reserved | Standing::Backup) {
             match self.backup.run(&progress).await {
@@ -48,7 +51,7 @@ impl Shipper {
                     if let Some((shard, damage)) = report.damaged.left_out.into_iter().next() {
                         return Err(BackupError::Incomplete(shard, damage));
                     }
-                    target.make_standby().await?;
+                    target.make_standby(purpose).await?;
                 }
                 Err(BackupError::Overtaken | BackupError::Served) => {}
                 Err(error) => return Err(error),
@@ -57,10 +60,55 @@ impl Shipper {
         Ok(())
     }
 
+    /// Retires the primary, and promotes the standby with all that it had acknowledged. The caller has checked that the
+    /// standby [is to replace it](crate::Target::expect_to_replace). This may be cut short anywhere, and done again.
+    ///
+    /// Returns the promotion's moment, and whether that is known to lack nothing. It is not if a rival has promoted first.
+    pub async fn hand_over(&self) -> Result<(Timestamp, bool), BackupError> {
+        let Backup { host, source, target, .. } = &self.backup;
+        // The primary serves on until the standby has shown that it can take over.
+        let shipped = self.catch_up().await?;
+        while let Some(windows) = target.windows().await?
+            && windows.backlog().await?.applied.through < shipped
+        {
+            host.sleep(POLL_FOR_WINDOW).await;
+        }
+        retirement::retire(host, &source.bucket, shipped).await;
+        let (last, _) = source.present().await?;
+        self.ship_through(last).await?;
+        let moment = match target.windows().await? {
+            Some(windows) => windows.close().await?.through,
+            None => target.promote().await?,
+        };
+        Ok((moment, moment >= last))
+    }
+
+    async fn catch_up(&self) -> Result<Timestamp, BackupError> {
+        self.ship_through(self.backup.source.present().await?.0).await
+    }
+
+    /// Returns a moment that has been shipped. It is an earlier one only if the standby has been promoted.
+    async fn ship_through(&self, moment: Timestamp) -> Result<Timestamp, BackupError> {
+        let Some(windows) = self.backup.target.windows().await? else { return self.run().await };
+        let arrived = async {
+            while windows.newest().await?.through < moment {
+                self.backup.host.sleep(POLL_FOR_WINDOW).await;
+            }
+            Ok(moment)
+        };
+        tokio::select! {
+            biased;
+            arrived = arrived => arrived,
+            promoted = self.run() => promoted,
+        }
+    }
+
     /// Ships until the standby is promoted, and returns the moment that it then holds. It outlasts any outage of the primary.
     pub async fn run(&self) -> Result<Timestamp, BackupError> {
-        let (host, windows) =
-            (&self.backup.host, self.backup.target.windows().await?.ok_or(BackupError::Served)?);
+        let Backup { host, target, .. } = &self.backup;
+        let Some(windows) = target.windows().await? else {
+            return target.promoted_as_of().await?.ok_or(BackupError::NoStandby);
+        };
         let mut seen = None;
         loop {
             let last = windows.newest().await?;

@@ -28,6 +28,7 @@ use crate::rpc::shipping::{Blob, Shipped};
 const WINDOWS: &str = "cluster/standby/window/";
 const MARKS: &str = "cluster/standby/applied/";
 const PARTS: &str = "cluster/standby/part/";
+pub(super) const POLL_FOR_WINDOW: Duration = Duration::from_millis(200);
 /// Of one blob. A connection between regions carries about one in a tenth of a second.
 const PARTS_AT_ONCE: usize = 16;
 /// A follower that is behind applies up to so many windows together, and so many bytes beyond the first.

@@ -131,6 +131,7 @@ struct State {
     beats_seen_at: VecDeque<Instant>,
     /// The format of the highest [bar](super::upgrade) in the last listing.
     bar: u8,
+    retired: Option<Timestamp>,
 }
 
 pub struct Members {
@@ -213,6 +214,11 @@ impl Members {
             .filter(|(_, marks)| !marks.gone)
             .filter_map(|(node, marks)| Some((node, marks.beat?.0.address)))
             .collect()
+    }
+
+    /// If our last listing showed that the cluster is [retired](crate::retirement), a moment that its standby holds.
+    pub fn retired(&self) -> Option<Timestamp> {
+        self.state.lock().retired
     }
 
     pub fn roster(&self) -> Arc<Roster> {
@@ -507,6 +513,7 @@ impl Members {
         let bar = listed.iter().filter_map(|it| keys::parse_bar(&it.key)).max().unwrap_or(0);
         format::stop_if_newer("the cluster", bar);
         self.state.lock().bar = bar;
+        self.state.lock().retired = listed.iter().find_map(|it| Some(keys::parse_retired(&it.key)?.0));
         self.maps.note_listing(&listed);
         let seen = marks::read(listed);
         // A mark that is no longer rewritten would keep a date that was wrong.

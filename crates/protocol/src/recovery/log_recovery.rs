@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{
     clock::Clock,
-    commit::Resolver,
+    commit::{Decisions, Resolver},
     keys,
     names::{Decision, IncarnationId, Position, ShardId, Term, TxnId},
     stored::{Damage, Stored, Terms},
@@ -58,6 +58,25 @@ pub trait RecoveryPeers: Send + Sync {
     fn heard_by(&self, node: IncarnationId, term: Term) -> impl Future<Output = Option<Position>> + Send;
 }
 
+/// For a tool, which takes every node for dead.
+pub struct Alone;
+
+impl RecoveryPeers for Alone {
+    async fn delegate(&self, _: IncarnationId) -> Option<u64> {
+        None
+    }
+    async fn consult(&self, _: &[TxnId]) {}
+    fn is_live(&self, _: IncarnationId) -> bool {
+        false
+    }
+    async fn dismiss(&self, _: Term, _: IncarnationId) -> Option<Stored> {
+        None
+    }
+    async fn heard_by(&self, _: IncarnationId, _: Term) -> Option<Position> {
+        None
+    }
+}
+
 /// Callers that want the same log share one recovery, and its result. Only later callers try again after a failure.
 type Slot = Arc<OnceCell<Result<Arc<SealedLog>, Corrupt>>>;
 
@@ -65,7 +84,7 @@ pub struct LogRecovery {
     pub(super) host: Host,
     pub(super) bucket: Bucket,
     pub(crate) clock: Arc<Clock>,
-    pub(super) me: IncarnationId,
+    pub(crate) me: IncarnationId,
     resolver: Arc<Resolver>,
     known: Mutex<Map<IncarnationId, (Slot, Instant)>>,
 }
@@ -80,6 +99,11 @@ impl LogRecovery {
     ) -> Self {
         let (host, bucket, resolver) = (host.clone(), bucket.for_class(Class::Recovery), resolver.clone());
         Self { host, bucket, clock: clock.clone(), me, resolver, known: Mutex::default() }
+    }
+
+    pub(crate) fn of_a_tool(host: &Host, bucket: &Bucket) -> Self {
+        let resolver = Resolver::new(host, bucket, &Decisions::new(host, bucket));
+        Self::new(host, bucket, &Clock::new(host), IncarnationId(host.random()), &resolver)
     }
 
     /// Whether we know that `writer`'s log is sealed, without asking anyone.

@@ -40,6 +40,6 @@ mod preview;
 mod seal;
 mod sealed_log;
 
-pub use log_recovery::{LogRecovery, RecoveryPeers};
+pub use log_recovery::{Alone, LogRecovery, RecoveryPeers};
 pub use preview::Preview;
 pub use sealed_log::SealedLog;

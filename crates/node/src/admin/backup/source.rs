@@ -32,7 +32,7 @@ type Name = (ShardId, Option<Timestamp>);
 
 pub struct Source {
     host: Host,
-    bucket: Bucket,
+    pub(crate) bucket: Bucket,
     visitor: Visitor,
     pub(crate) pages: Arc<PageStore>,
     /// Those that answered when we last looked.
@@ -60,11 +60,17 @@ impl Source {
         known < bucket::format::newest() && self.bucket.follow_format().await.is_ok_and(|now| now > known)
     }
 
-    /// A moment that holds every commit so far, the retention, and every name that had held a database by then.
+    /// A moment that holds every commit so far, and the retention.
+    pub async fn present(&self) -> Result<(Timestamp, Duration), BackupError> {
+        match self.insist(|_| Request::Moment).await? {
+            Reply::Moment(moment, retention) => Ok((moment, retention)),
+            _ => Err(BackupError::Source("a node did not name a moment".into())),
+        }
+    }
+
+    /// The same, and every name that had held a database by then.
     pub async fn survey(&self) -> Result<(Timestamp, Duration, Vec<Name>), BackupError> {
-        let Reply::Moment(moment, retention) = self.insist(|_| Request::Moment).await? else {
-            return Err(BackupError::Source("a node did not name a moment".into()));
-        };
+        let (moment, retention) = self.present().await?;
         let groups = stream::iter(protocol::all_groups(&self.bucket).await);
         let names = groups.map(|group| self.names_in(group, moment)).buffer_unordered(LISTINGS_AT_ONCE);
         Ok((moment, retention, names.try_concat().await?))

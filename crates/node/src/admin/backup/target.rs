@@ -35,7 +35,10 @@ use pages::{CacheConfig, PageError, PageStore, Scrutiny};
 use protocol::{Epoch, Retention, ShardId, SnapshotId, Summary, Timestamp, keys};
 use serde::{Deserialize, Serialize};
 
-use crate::shipping::windows::{self, Windows};
+use crate::shipping::{
+    succession::Purpose,
+    windows::{self, Windows},
+};
 
 const RECORDS: &str = "cluster/backup/";
 const COPIES: &str = "cluster/backup-copy/";
@@ -69,6 +72,19 @@ pub enum BackupError {
     Incomplete(ShardId, String),
     #[error("the standby is further behind than the source's retention, so ship to a new place ({0})")]
     LeftBehind(String),
+    #[error("it is a drill, whose promotion stops no primary: give `ship` --drill, and `promote` --force")]
+    Drill,
+    #[error("it is a real standby, whose promotion stops the source: rehearse at a place of its own")]
+    NoDrill,
+    #[error(
+        "the source has a standby already, at {0}. To rehearse, give --drill. For another whose promotion stops the source, \
+         give --additional"
+    )]
+    HasStandby(String),
+    #[error("it has never been a standby, so it replaces no primary")]
+    NoStandby,
+    #[error("it is the standby of another cluster")]
+    AnotherPrimary,
     #[error("it holds no backup")]
     NoBackup,
     #[error("the first backup to this bucket has not finished: run `bucketbound backup` again")]
@@ -122,6 +138,9 @@ pub(super) struct Record {
     /// Whether the nodes that serve it only follow. From format 14.
     #[serde(skip)]
     pub is_standby: bool,
+    /// Whether it is or was a standby, and no drill. From format 14.
+    #[serde(skip)]
+    pub replaces_source: bool,
 }
 
 /// One version of a database, or of a name that no longer holds one.
@@ -180,14 +199,14 @@ impl Record {
     }
 
     fn decode(key: &str, bytes: &[u8]) -> Result<Self, Corrupt> {
-        let (record, is_standby): (Self, _) = envelope::unwrap_with(key, bytes)?;
-        let record = Self { is_standby, ..record };
+        let (record, (is_standby, replaces_source)): (Self, _) = envelope::unwrap_with(key, bytes)?;
+        let record = Self { is_standby, replaces_source, ..record };
         let fits = Self::number_in(key) == Some(record.number) && record.number < u64::MAX;
         if fits { Ok(record) } else { Err(Corrupt::new(key, "it belongs at another key")) }
     }
 
     fn encode(&self) -> Bytes {
-        envelope::wrap_with(self, &self.is_standby)
+        envelope::wrap_with(self, &(self.is_standby, self.replaces_source))
     }
 }
 
@@ -300,18 +319,47 @@ impl Target {
         if standing == Standing::NeverATarget {
             return Ok(false);
         }
-        Ok(self.found_cluster(false).await?.is_standby)
+        Ok(self.found_cluster(None).await?.is_standby)
     }
 
     /// Makes the newest backup a cluster, unless it is one, and returns that backup's moment. It leaves a standby as it is.
     pub async fn promote(&self) -> Result<Timestamp, BackupError> {
-        let record = self.found_cluster(false).await?;
+        let record = self.found_cluster(None).await?;
         if record.is_standby { Err(BackupError::Standby) } else { Ok(record.moment) }
     }
 
     /// Makes the newest backup a standby, unless it is one or has been promoted.
-    pub(crate) async fn make_standby(&self) -> Result<(), BackupError> {
-        self.found_cluster(true).await.map(drop)
+    pub(crate) async fn make_standby(&self, purpose: Purpose) -> Result<(), BackupError> {
+        self.found_cluster(Some(purpose)).await.map(drop)
+    }
+
+    /// `None` unless it is a standby.
+    pub async fn is_drill(&self) -> Result<Option<bool>, BackupError> {
+        Ok(self.read_newest().await?.filter(|(it, _)| it.is_standby).map(|(it, _)| !it.replaces_source))
+    }
+
+    pub(crate) async fn replaces_source(&self) -> Result<bool, BackupError> {
+        Ok(self.read_newest().await?.is_some_and(|(record, _)| record.replaces_source))
+    }
+
+    /// Fails unless its promotion is to retire that cluster. It writes nothing.
+    pub async fn expect_to_replace(&self, source: u64) -> Result<(), BackupError> {
+        match self.read_newest().await?.map(|(record, _)| record) {
+            Some(Record { replaces_source: true, source: ours, .. }) if ours == source => Ok(()),
+            Some(Record { replaces_source: true, .. }) => Err(BackupError::AnotherPrimary),
+            Some(Record { is_standby: true, .. }) => Err(BackupError::Drill),
+            _ => Err(BackupError::NoStandby),
+        }
+    }
+
+    /// The moment as of which it has been promoted, though its nodes may have yet to apply that.
+    pub async fn promoted_as_of(&self) -> Result<Option<Timestamp>, BackupError> {
+        let Some((record, _)) = self.read_newest().await? else { return Ok(None) };
+        if !record.is_standby {
+            return Ok(record.is_served.then_some(record.moment));
+        }
+        let last = Windows::new(&self.host, &self.bucket, record.moment, record.retention).newest().await?;
+        Ok(last.is_final.then_some(last.through))
     }
 
     /// `None` unless it is a standby.
@@ -325,7 +373,7 @@ impl Target {
     /// For a follower that has found the final window applied, which ends at `moment`.
     pub(crate) async fn end_standby(&self, moment: Timestamp) -> Result<Timestamp, BackupError> {
         loop {
-            let record = self.found_cluster(false).await?;
+            let record = self.found_cluster(None).await?;
             if !record.is_standby {
                 return Ok(record.moment);
             }
@@ -347,8 +395,9 @@ impl Target {
         }
     }
 
-    /// Lets nodes in, unless that has been done, and returns the newest record.
-    async fn found_cluster(&self, is_standby: bool) -> Result<Record, BackupError> {
+    /// Lets nodes in, unless that has been done, and returns the newest record. With a purpose, they only follow.
+    async fn found_cluster(&self, purpose: Option<Purpose>) -> Result<Record, BackupError> {
+        let (is_standby, replaces_source) = (purpose.is_some(), purpose.is_some_and(|it| it != Purpose::Drill));
         loop {
             let record = self.newest().await?.ok_or(BackupError::NoBackup)?;
             record.standing().expect_backup()?;
@@ -357,8 +406,8 @@ impl Target {
                 if let Some((shard, _)) = left_out.filter(|_| is_standby) {
                     return Err(BackupError::Incomplete(shard.clone(), "the backup has left it out".into()));
                 }
-                self.create(&Record { number: record.number + 1, is_served: true, is_standby, ..record })
-                    .await;
+                let number = record.number + 1;
+                self.create(&Record { number, is_served: true, is_standby, replaces_source, ..record }).await;
                 continue;
             }
             // The backup's manifests have no ancestors, so any earlier moment would seem to hold nothing.

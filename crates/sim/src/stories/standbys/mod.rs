@@ -1,5 +1,7 @@
 //! A second cluster, in a bucket of its own, that is shipped to and promoted. It must then hold every page as the first did at one moment.
 
+mod fencing;
+
 use std::{cell::Cell, collections::BTreeSet, sync::Arc, time::Duration};
 
 use bucket::Bucket;
@@ -9,12 +11,13 @@ use lab::{
     client::{Consumer, Event, Failure, Login},
     history::Hindsight,
 };
-use node::{Backup, Shipper, Source, Target, Visitor, Windows};
+use node::{Backup, BackupError, Purpose, Shipper, Source, Succession, Target, Visitor, Windows};
 use pages::{PAGE_SIZE, Scrutiny};
 use protocol::{ShardId, Timestamp};
 use stores::Latency;
 use tokio::sync::SetOnce;
 
+pub use self::fencing::*;
 use super::Step;
 use crate::{
     Cluster, Halt, Point, Setup, Verb, aborts::storm_of_aborts, executor::Process, millis, network::CLIENTS,
@@ -26,6 +29,7 @@ const PATIENCE: Duration = secs(120);
 const WINDOWS: &str = "/standby/window/";
 /// The machine of a shipper or a promotion that is held up.
 const SLEEPER: usize = CLIENTS - 1;
+const PLACE: &str = "s3://west/live";
 
 fn wrong(problem: impl ToString) -> Halt {
     Halt::Wrong(problem.to_string())
@@ -75,8 +79,13 @@ struct Regions<'c> {
 }
 
 impl<'c> Regions<'c> {
-    /// The standby's nodes have settings of their own. None is running yet, and nor is a shipper.
+    /// A drill, so the primary must serve on, and is judged for that.
     async fn seed(primary: &'c Cluster, prepare: impl FnOnce(&mut Setup)) -> Step<Self> {
+        Self::seed_for(Purpose::Drill, primary, prepare).await
+    }
+
+    /// The standby's nodes have settings of their own. None is running yet, and nor is a shipper.
+    async fn seed_for(purpose: Purpose, primary: &'c Cluster, prepare: impl FnOnce(&mut Setup)) -> Step<Self> {
         let mut setup = Setup { storm: primary.setup.storm, ..Setup::draw(&primary.dice) };
         prepare(&mut setup);
         let mut standby = Cluster::new(&primary.executor, setup);
@@ -85,7 +94,14 @@ impl<'c> Regions<'c> {
         let (operator, failure) = (Tool::start(primary, CLIENTS), Arc::default());
         let regions = Self { primary, standby, operator, part_bytes, failure };
         let shipper = regions.shipper(&regions.operator);
-        let seed = async { shipper.backup.target.reserve(1).await.and(shipper.seed(|_, _| {}).await) };
+        let (Backup { host, target, .. }, source) = (&shipper.backup, &regions.operator.bucket(primary));
+        let seed = async {
+            let succession = Succession { host, source, target, place: PLACE };
+            succession.expect(purpose).await?;
+            target.reserve(1).await?;
+            succession.register(purpose).await;
+            shipper.seed(purpose, |_, _| {}).await
+        };
         primary.world.timeout(PATIENCE, seed).await.ok_or(Halt::Astray)?.map_err(wrong)?;
         Ok(regions)
     }
@@ -99,14 +115,31 @@ impl<'c> Regions<'c> {
 
     fn ship(&self, machine: usize) -> Tool {
         let tool = Tool::start(self.primary, machine);
-        let (shipper, failure) = (self.shipper(&tool), self.failure.clone());
+        let (shipper, source, failure) = (self.shipper(&tool), tool.bucket(self.primary), self.failure.clone());
         tool.host.spawn(async move {
-            match shipper.run().await {
-                Ok(_) | Err(node::BackupError::Served) => {}
-                Err(error) => drop(failure.set(error.to_string())),
+            let Backup { host, target, .. } = &shipper.backup;
+            let succession = Succession { host, source: &source, target, place: PLACE };
+            let ended: Result<_, BackupError> = async { succession.conclude(shipper.run().await?).await }.await;
+            if let Err(error) = ended {
+                let _ = failure.set(error.to_string());
             }
         });
         tool
+    }
+
+    /// One shipper after another, each of which is killed, and perhaps paused first.
+    async fn ship_fitfully(&self, machine: usize, is_over: &Cell<bool>) {
+        let (cluster, length) = (self.primary, self.primary.setup.storm);
+        while !is_over.get() {
+            let shipper = self.ship(machine);
+            cluster.sleep(cluster.dice.up_to(2 * length)).await;
+            if cluster.dice.chance(0.5) {
+                shipper.process.pause();
+                cluster.sleep(cluster.dice.up_to(length)).await;
+                shipper.process.resume();
+                cluster.sleep(cluster.dice.up_to(secs(2))).await;
+            }
+        }
     }
 
     async fn start_nodes(&self) {
@@ -238,19 +271,7 @@ async fn ship_through(cluster: &Cluster, storm: impl Future<Output = Step>) -> S
     if has_nodes {
         regions.start_nodes().await;
     }
-    let ship = async |machine| {
-        while !is_over.get() {
-            let shipper = regions.ship(machine);
-            cluster.sleep(dice.up_to(2 * length)).await;
-            if dice.chance(0.5) {
-                shipper.process.pause();
-                cluster.sleep(dice.up_to(length)).await;
-                shipper.process.resume();
-                cluster.sleep(dice.up_to(secs(2))).await;
-            }
-        }
-    };
-    let shippers = join_all((0..dice.pick(&[1, 1, 2])).map(|number| ship(CLIENTS - number)));
+    let shippers = join_all((0..dice.pick(&[1, 1, 2])).map(|number| regions.ship_fitfully(CLIENTS - number, &is_over)));
     let storms = async {
         let of_standby = async {
             for _ in (0..2).filter(|_| has_nodes) {
