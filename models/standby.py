@@ -11,7 +11,8 @@ Each payment has one stamp, and changes both databases. feed.py shows that a *wi
 - Clients are served once the final window has been applied.
 
 `Fence` is a promotion that loses nothing. It stores a bar in the primary's bucket, lists the heartbeats, seals each log, and
-only then ships a last window. A shipper that meets a final window does the same, but only to the cluster that it names.
+only then ships a last window. It may die anywhere, and another begins again, unless a mark says that the logs are sealed.
+A shipper that meets a final window does the same, unless the standby is a drill.
 """
 
 from collections.abc import Iterator
@@ -28,7 +29,7 @@ class Case(NamedTuple):
     shippers: int = 1
     followers: int = 1
     takeovers: int = 0
-    fences: str | None = None  # What the final window names.
+    fences: str | None = None  # Whom the standby was made to replace.
 
 
 CASES = {
@@ -52,7 +53,8 @@ MISTAKES = {
     "no-bar": ("fence", "a node can join the old primary after the listing"),
     "list-first": ("fence", "the bar is stored after the listing"),
     "window-first": ("fence", "the last window is taken before the logs are sealed"),
-    "fence-any": ("drill", "a shipper fences its source whatever the final window names"),
+    "bar-is-enough": ("fence", "a second promotion seals nothing if it finds the bar"),
+    "fence-any": ("drill", "a shipper fences its source whatever the standby was made for"),
 }
 
 
@@ -214,6 +216,8 @@ class Primary(NamedTuple):
     step: int = 0
     listed: tuple[int, ...] = ()
     shipped: int | None = None
+    is_marked_sealed: bool = False
+    deaths: int = 1
 
 
 def with_node(state: Primary, index: int, standing: int) -> Primary:
@@ -223,6 +227,7 @@ def with_node(state: Primary, index: int, standing: int) -> Primary:
 class Fence:
     def __init__(self, case: Case, mistake: str | None) -> None:
         self.start, self.is_replaced = Primary(), case.fences == "primary"
+        self.trusts_bar = mistake == "bar-is-enough"
         orders: dict[str | None, list[int]] = {
             "no-bar": [LIST, SEAL, SHIP],
             "list-first": [LIST, BAR, SEAL, SHIP],
@@ -242,6 +247,10 @@ class Fence:
                 yield f"node {index} acknowledges a payment", state._replace(acknowledged=state.acknowledged + 1)
         if state.step == len(self.order):
             return
+        if state.deaths:
+            is_done = state.is_marked_sealed or (self.trusts_bar and state.has_bar)
+            first = self.order.index(SHIP) if is_done else 0
+            yield "the promotion dies, and is run again", state._replace(step=first, listed=(), deaths=0)
         step, after = self.order[state.step], state._replace(step=state.step + 1)
         if step == BAR:
             yield "the bar is stored", after._replace(has_bar=True)
@@ -254,7 +263,7 @@ class Fence:
                 with_node(state, state.listed[0], SEALED)._replace(listed=state.listed[1:]),
             )
         elif step == SEAL:
-            yield "every log is sealed", after
+            yield "every log is sealed", after._replace(is_marked_sealed=True)
         else:
             yield "the last window is shipped", after._replace(shipped=state.acknowledged)
 

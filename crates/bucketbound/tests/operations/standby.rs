@@ -291,7 +291,7 @@ async fn what_a_forced_promotion_has_lost_is_listed_at_the_fenced_primary() -> R
     tokio::time::sleep(30 * SECOND).await;
     primary.node(0).restart(lab::cluster::Cache::Empty).await?;
     assert!(refusal_at(&primary, 0).await.contains("57P03"));
-    assert!(connect_as_of(&primary, "now").await?.query("RESET ALL; DELETE FROM m1.payments").await.is_err());
+    assert!(connect_as_of(&primary, "now").await?.query("SET bucketbound.as_of = ''; DELETE FROM m1.payments").await.is_err());
     let url = format!("postgresql://postgres@{}?options=-cbucketbound.as_of%3Dnow", primary.node(0).sql);
     let keys = async |flags: &[&str]| {
         let mut query = tokio::process::Command::new(BINARY);

@@ -55,15 +55,17 @@ impl Regions<'_> {
             }
         }
         let (login, as_of) = (Login::default(), Some(("bucketbound.as_of", "now")));
-        let ask = async |sql| {
-            let stream = cluster.connect(cluster.dice.within(cluster.machines())).ok()?;
-            Connection::open_with(stream, &login, as_of).await.ok()?.query(sql).await.ok()
+        let ask = async |sql: &str| {
+            let stream = cluster.connect(cluster.dice.within(cluster.machines())).map_err(|it| it.to_string())?;
+            let answers = async { Connection::open_with(stream, &login, as_of).await?.query(sql).await };
+            answers.await.map_err(|failure| failure.to_string())
         };
-        if !cluster.until(PATIENCE, async || ask("SELECT count(*) FROM d0.lists").await.is_some()).await {
-            return Err(wrong("the old primary does not show its past"));
+        let past = "SELECT count(*) FROM d0.lists";
+        if !cluster.until(PATIENCE, async || ask(past).await.is_ok()).await {
+            return Err(wrong(format!("the old primary does not show its past: {:?}", ask(past).await)));
         }
-        for sql in ["RESET bucketbound.as_of; SELECT FROM d0.lists", "RESET bucketbound.as_of; CREATE ROLE late"] {
-            if ask(sql).await.is_some() {
+        for sql in ["SELECT FROM d0.lists", "CREATE ROLE late"] {
+            if ask(&format!("SET bucketbound.as_of = ''; {sql}")).await.is_ok() {
                 return Err(wrong(format!("the old primary has answered {sql}")));
             }
         }
