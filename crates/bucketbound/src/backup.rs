@@ -7,10 +7,7 @@ use pages::Scrutiny;
 use serde_json::json;
 use values::Zone;
 
-use crate::{
-    progress,
-    route::Route,
-};
+use crate::{progress, route::Route};
 
 #[derive(clap::Args)]
 pub struct Args {

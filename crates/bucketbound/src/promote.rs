@@ -79,7 +79,9 @@ pub async fn run(Args { location, fence, force, json, elsewhere }: Args) -> anyh
     let (moment, was, is_whole) = match (fence, target.windows().await?.filter(|_| force)) {
         (Some(fence), _) => fence.run(&host).await.map(|(moment, is_whole)| (moment, standing, is_whole))?,
         (None, Some(windows)) => (windows.close().await?.through, Standing::Standby, false),
-        (None, None) => (target.promote().await.with_context(|| format!("refusing {place}"))?, standing, false),
+        (None, None) => {
+            (target.promote().await.with_context(|| format!("refusing {place}"))?, standing, false)
+        }
     };
     let is_serving = was == Standing::Standby && await_nodes(&host, &bucket, &target).await?;
     let (moment, was_promoted, is_fenced) = (spell(moment), was == Standing::Promoted, primary.is_some());
@@ -106,7 +108,9 @@ pub async fn run(Args { location, fence, force, json, elsewhere }: Args) -> anyh
             "{primary} has been fenced. The promotion came earlier, and if that was by force, its last commits were lost."
         ),
         None if has_primary => {
-            println!("Its primary may take writes until `ship`, or `promote --fence`, can reach both buckets.")
+            println!(
+                "Its primary may take writes until `ship`, or `promote --fence`, can reach both buckets."
+            )
         }
         None => {}
     }
@@ -122,16 +126,22 @@ enum Fence {
 impl Fence {
     /// It writes nothing.
     async fn prepare(host: &Host, bucket: &Bucket, primary: &Location) -> anyhow::Result<Self> {
-        let (target, (from, identity)) = (Target::new(host, bucket), route::open_source(host, primary).await?);
+        let (target, (from, identity)) =
+            (Target::new(host, bucket), route::open_source(host, primary).await?);
         target.expect_to_replace(identity).await?;
         if let Some(moment) = target.promoted_as_of().await? {
             return Ok(Self::Afterwards(from, moment));
         }
         let beats = host.timeout(protocol::LEASE_TERM, node::until_heartbeat(host, bucket));
         let (source, beats) = tokio::join!(route::running_source(host, &from), beats);
-        let source = source.context("the last commits need one node of the primary, which may run anywhere")?;
-        ensure!(beats.is_some(), "none of its nodes is running, so nothing could take the primary's place: start them first");
-        let backup = Backup { host: host.clone(), source, target, concurrency: 1, scrutiny: Scrutiny::EveryByte };
+        let source =
+            source.context("the last commits need one node of the primary, which may run anywhere")?;
+        ensure!(
+            beats.is_some(),
+            "none of its nodes is running, so nothing could take the primary's place: start them first"
+        );
+        let backup =
+            Backup { host: host.clone(), source, target, concurrency: 1, scrutiny: Scrutiny::EveryByte };
         Ok(Self::First(Box::new(Shipper { backup, part_bytes: Shipper::PART_BYTES })))
     }
 
@@ -144,7 +154,10 @@ impl Fence {
             }
             Self::First(shipper) => {
                 let _bar = progress::bar("Catching up, and fencing the primary", "pos", 1);
-                shipper.hand_over().await.context("the standby has not been promoted. `status` says whether the primary is fenced")
+                shipper
+                    .hand_over()
+                    .await
+                    .context("the standby has not been promoted. `status` says whether the primary is fenced")
             }
         }
     }

@@ -64,7 +64,8 @@ impl Route {
         let target = open.await.with_context(|| format!("refusing {to}"))?;
         if let Some((succession, purpose)) = standby {
             let registered = location.reach(host, from, succession.register(purpose)).await;
-            registered.context("a standby needs the right to write its source's bucket, in order to fence it")?;
+            registered
+                .context("a standby needs the right to write its source's bucket, in order to fence it")?;
         }
         let (concurrency, scrutiny) = (usize::from(*concurrency), Scrutiny::EveryByte);
         Ok(Backup { host: host.clone(), source, target, concurrency, scrutiny })
@@ -85,7 +86,12 @@ pub async fn running_source(host: &Host, from: &Bucket) -> anyhow::Result<Source
     Ok(Source::new(host, from, visitor))
 }
 
-async fn open_target(host: &Host, location: &Location, source: u64, standby: Standby<'_>) -> anyhow::Result<Target> {
+async fn open_target(
+    host: &Host,
+    location: &Location,
+    source: u64,
+    standby: Standby<'_>,
+) -> anyhow::Result<Target> {
     let bucket = location.open(host)?.for_class(Class::Bulk);
     // A rival shipper may be reserving it, so we look for that after we have listed. One that was killed may have left a probe.
     let is_foreign = |key: &str| key.split('/').nth(1) != Some("probe");

@@ -51,8 +51,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         standby.iter().filter(|_| !args.json).for_each(Standby::show);
         let is_fenced = protocol::retirement::progress(&bucket).await;
         match is_fenced.filter(|_| !args.json) {
-            Some(true) => println!("A standby has taken this cluster's place. It is fenced, and takes no writes.\n"),
-            Some(false) => println!("This cluster is being fenced. If that was cut short, run `promote --fence` again.\n"),
+            Some(true) => {
+                println!("A standby has taken this cluster's place. It is fenced, and takes no writes.\n")
+            }
+            Some(false) => println!(
+                "This cluster is being fenced. If that was cut short, run `promote --fence` again.\n"
+            ),
             None => {}
         }
         if args.json {

@@ -161,6 +161,11 @@ pub trait Backend: Clone + Send + 'static {
     /// Notes that whatever is asked from now on has reached this node no earlier than now.
     fn begin_request(&mut self) {}
 
+    /// Whether it only reads, and at a moment of its own choice. That holds for a connection's life.
+    fn is_standby(&self) -> bool {
+        false
+    }
+
     /// Whether a request that a failure has surely kept from taking effect waits for that to pass, and is then sent again.
     fn set_patient(&mut self, _: bool) {}
 
@@ -243,6 +248,14 @@ pub trait Backend: Clone + Send + 'static {
     /// The same, once every node has agreed that this moment is the present.
     fn agree_on_time(&mut self, _: &Cancel) -> impl Future<Output = Result<Option<i64>, SqlError>> + Send {
         async { Ok(None) }
+    }
+
+    /// The latest moment that can be read, which is that one except at a standby.
+    fn agree_on_moment(
+        &mut self,
+        cancel: &Cancel,
+    ) -> impl Future<Output = Result<Option<i64>, SqlError>> + Send {
+        self.agree_on_time(cancel)
     }
 
     /// A number that no other transaction gets. `None` if this backend numbers none.

@@ -254,9 +254,9 @@ impl Front {
         self.registry.drain(self.host.now() + DRAIN_GRACE);
     }
 
-    /// A standby refuses every login.
-    pub fn set_standby(&self, is_standby: bool) {
-        self.registry.is_standby.store(is_standby, std::sync::atomic::Ordering::SeqCst);
+    /// Ends every session, and seats no more of those that [began at a standby](Backend::is_standby).
+    pub fn end_standby(&self) {
+        self.registry.end_standby();
     }
 
     /// Ends every session. From now on, only one that begins as of a past moment may log in.

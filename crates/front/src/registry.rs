@@ -5,7 +5,7 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     time::Duration,
 };
@@ -35,8 +35,8 @@ pub struct Registry {
     seated: Mutex<Seated>,
     /// When sessions inside a transaction have had their time, in nanoseconds. Zero unless draining.
     draining: AtomicU64,
-    pub is_standby: std::sync::atomic::AtomicBool,
-    is_retired: std::sync::atomic::AtomicBool,
+    is_promoted: AtomicBool,
+    is_retired: AtomicBool,
     left: Notify,
     pub waits: crate::waits::Waits,
     pub occupations: crate::waits::Occupations,
@@ -259,7 +259,7 @@ impl Registry {
             limit,
             seated: Mutex::default(),
             draining: AtomicU64::new(0),
-            is_standby: false.into(),
+            is_promoted: false.into(),
             is_retired: false.into(),
             left: Notify::new(),
             waits: Default::default(),
@@ -272,27 +272,45 @@ impl Registry {
     pub fn check_open(&self) -> Result<()> {
         if self.draining().is_some() {
             fail!(CANNOT_CONNECT_NOW, "this node is shutting down, or cut off from its peers");
-        } else if self.is_standby.load(std::sync::atomic::Ordering::SeqCst) {
-            fail!(
-                CANNOT_CONNECT_NOW,
-                "this cluster is a standby, and takes clients once it has been promoted"
-            );
         }
         Ok(())
     }
 
     pub fn retire(&self) {
+        self.end_all(
+            &self.is_retired,
+            "terminating connection because a standby has taken this cluster's place",
+        );
+    }
+
+    pub fn end_standby(&self) {
+        self.end_all(&self.is_promoted, "terminating connection because this standby has been promoted");
+    }
+
+    /// A login looks at the flag once it is seated, so it is either ended or refused.
+    fn end_all(&self, flag: &AtomicBool, message: &str) {
         let seated = self.seated.lock();
-        self.is_retired.store(true, SeqCst);
-        let message = "terminating connection because a standby has taken this cluster's place";
-        seated.lines.values().for_each(|line| line.end(message));
+        if !flag.swap(true, SeqCst) {
+            seated.lines.values().for_each(|line| line.end(message));
+        }
+    }
+
+    /// For a login that began at a standby.
+    pub fn check_not_promoted(&self) -> Result<()> {
+        if self.is_promoted.load(SeqCst) {
+            fail!(CANNOT_CONNECT_NOW, "this standby has just been promoted");
+        }
+        Ok(())
     }
 
     /// For a login that names no past moment.
     pub fn check_in_service(&self) -> Result<()> {
         if self.is_retired.load(SeqCst) {
-            let error = SqlError::new(SqlState::CANNOT_CONNECT_NOW, "a standby has taken this cluster's place");
-            return Err(error.with_hint("To read what it held, connect with options=-cbucketbound.as_of=now."));
+            let error =
+                SqlError::new(SqlState::CANNOT_CONNECT_NOW, "a standby has taken this cluster's place");
+            return Err(
+                error.with_hint("To read what it held, connect with options=-cbucketbound.as_of=now.")
+            );
         }
         Ok(())
     }

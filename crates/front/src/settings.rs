@@ -284,6 +284,12 @@ impl Settings {
         }
     }
 
+    pub fn put_in_hot_standby(&mut self) {
+        Arc::make_mut(&mut self.values).insert(sql::Settings::IN_HOT_STANDBY, "on".into());
+        Arc::make_mut(self.for_statements.get_or_insert_default())
+            .set_own(sql::Settings::IN_HOT_STANDBY, "on");
+    }
+
     /// It counts these settings and all that are made from them.
     pub fn tally(&self) -> &Tally {
         self.values.weight.tally()

@@ -192,6 +192,9 @@ async fn seat<'a>(
 
     let settings =
         initial_settings(front, &access, startup, backend.now().unwrap_or_else(|| front.host.wall_micros()));
+    if backend.is_standby() {
+        front.registry.check_not_promoted()?;
+    }
     // A role's default does not count, since its client would not know.
     let is_named = startup.settings.iter().any(|(name, _)| name.eq_ignore_ascii_case(AS_OF));
     if !is_named || settings.as_ref().is_ok_and(|it| it.as_of.is_none()) {
@@ -221,7 +224,10 @@ async fn seat<'a>(
         }
     }
 
-    let settings = settings?;
+    let mut settings = settings?;
+    if backend.is_standby() {
+        settings.put_in_hot_standby();
+    }
     seat.claim()?;
     front.totals().add(&database, &sql::DatabaseTotals { logins: 1, ..Default::default() });
     Ok(Client { seat, access, database, settings, replies: Replies::default() })

@@ -327,6 +327,10 @@ impl Incarnation {
         if self.shared.is_retired() && task.runs_in_present() && *shard.0 != *front::ROLES_DATABASE {
             self.shared.expect_in_service()?;
         }
+        // It may hold half of a payment.
+        if self.shared.is_standby() && task.runs_in_present() {
+            return Err(Cause::Moving.into());
+        }
         let (patience, mut is_open) = (task.patience_for_opening(deadline.left(self.host.now())), false);
         let entered = {
             let admitted = pin!(async {

@@ -40,6 +40,7 @@ use budget::Budget;
 use incarnation::Incarnations;
 use metrics::Metrics;
 use shared::Shared;
+use shipping::applied::Applied;
 
 pub use admin::{
     backup::{Backup, BackupError, BackupReport, Source, Standing, Target},
@@ -96,13 +97,13 @@ impl Node {
         config.front.transit_bytes = Some(budget.transit);
         config.front.prepared_bytes = Some(budget.prepared);
         let front = Front::new(host.clone(), config.front.clone());
-        front.set_standby(config.is_standby);
         let engine =
             Engine::new(pool).with_secret(&config.front.secret).with_planted_bug(config.tuning.planted_bug);
         let (metrics, started_at) = (Metrics::default(), host.now());
         let clock = Clock::new(&host);
         let retention = Retention::new(&host, &bucket, &clock, &config.tuning.protocol);
         let shared = Arc::new(Shared {
+            applied: config.is_standby.then(|| Applied::new(&host, &bucket, &clock, &retention)),
             under_way: host::UnderWay::new(host.threads()),
             host,
             bucket,
@@ -123,17 +124,7 @@ impl Node {
             config,
         });
         let node = Arc::new(Self { incarnations: Incarnations::start(&shared).await, shared });
-        let (shared, client) = (node.shared.clone(), node.client());
-        match shared.config.is_standby {
-            false => node.shared.host.duty(shared.front.duties(client)),
-            // Roles that were read any earlier would be out of date.
-            true => node.shared.host.duty(async move {
-                shared.is_primary.wait().await;
-                let duties = shared.front.duties(client);
-                shared.front.set_standby(false);
-                duties.await
-            }),
-        }
+        node.shared.host.duty(node.shared.front.duties(Client::new(node.incarnations.clone())));
         let weak = Arc::downgrade(&node);
         node.shared.drop_leftovers.get_or_init(|| {
             Box::new(move |database, found| {
@@ -162,7 +153,7 @@ impl Node {
     }
 
     pub fn client(self: &Arc<Self>) -> Client {
-        Client::new(self.incarnations.clone())
+        Client::of_a_session(self.incarnations.clone())
     }
 
     pub fn status(&self) -> NodeStatus {

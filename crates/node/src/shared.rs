@@ -18,7 +18,11 @@ use crate::{
     budget::Budget,
     config::Config,
     metrics::Metrics,
-    rpc::{claims::Claims, refusal::{Cause, Refusal}},
+    rpc::{
+        claims::Claims,
+        refusal::{Cause, Refusal},
+    },
+    shipping::applied::Applied,
 };
 
 /// See [`Front::drop_leftovers`].
@@ -43,6 +47,8 @@ pub struct Shared {
     pub departures: parking_lot::Mutex<Vec<IncarnationId>>,
     /// Set from the start, or else once our standby has been promoted.
     pub is_primary: tokio::sync::SetOnce<()>,
+    /// There if we started as a standby.
+    pub applied: Option<Applied>,
     /// Set once we have seen that a standby has [taken our cluster's place](protocol::retirement).
     pub is_retired: AtomicBool,
     pub metrics: Metrics,

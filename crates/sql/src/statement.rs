@@ -202,6 +202,9 @@ impl Settings {
     /// While it is off, a replica's rows are not held to checks. It travels among the [application's own](Self::own).
     pub const REPLICA_CHECKS: &str = "bucketbound.replica_checks";
 
+    /// It travels in the same way, and only from a standby's sessions.
+    pub const IN_HOT_STANDBY: &str = "in_hot_standby";
+
     pub(crate) fn skips_checks(&self) -> bool {
         let is_off = |(name, value): &(String, String)| name == Self::REPLICA_CHECKS && value == "off";
         self.ignores_foreign_keys && self.own.iter().flatten().any(is_off)

@@ -30,7 +30,9 @@ fn ship(primary: &Cluster) -> Run {
 
 fn ship_with(primary: &Cluster, flags: &[&str]) -> Run {
     let mut ship = tokio::process::Command::new(BINARY);
-    Run::start(ship.args(["ship", "--bucket", &primary.location()]).args(flags).envs(primary.variables("shipper")))
+    Run::start(
+        ship.args(["ship", "--bucket", &primary.location()]).args(flags).envs(primary.variables("shipper")),
+    )
 }
 
 async fn refusal_at(cluster: &Cluster, node: usize) -> String {
@@ -93,8 +95,13 @@ async fn a_standby_that_is_promoted_under_load_holds_one_moment_of_its_primary()
         first.kill().await;
         let second = ship(&primary);
         until(&standby, "applied", sql).await?;
-        let refusal = refusal_at(&standby, 0).await;
-        assert!(refusal.contains("57P03") && refusal.contains("standby"), "{refusal}");
+        let reader = &mut connect(&standby, 0).await?;
+        assert_eq!(notes(reader, "copy").await, notes(sql, "copy").await);
+        let all = String::from_iter((0..MERCHANTS).map(|m| format!("SELECT cents FROM m{m}.t;")));
+        for _ in 0..20 {
+            let cents = ask(reader, &all).await;
+            assert_eq!(cents.split(',').map(str::parse::<i64>).sum::<Result<i64, _>>()?, 0, "{cents}");
+        }
         assert!(complaint(&standby, &["promote"]).await?.contains("--force"));
         assert!(complaint(&primary, &["backup", "--to", STANDBY]).await?.contains("is a standby"));
         assert!(
@@ -157,7 +164,9 @@ async fn a_standby_without_nodes_is_promoted_and_its_first_node_applies_what_was
     assert!(!printed(&standby, &["verify"]).await?.contains("not ours"));
     assert!(printed(&standby, &["promote", "--force"]).await?.contains("Start nodes on it"));
     standby.add_node(NodeOptions::default()).await?;
-    eventually("the node takes clients", async || Ok(connect(&standby, 0).await.is_ok())).await?;
+    let is_primary =
+        async || anyhow::Ok(ask(&mut connect(&standby, 0).await?, "SELECT pg_is_in_recovery()").await == "f");
+    eventually("the node takes writes", async || Ok(is_primary().await.unwrap_or(false))).await?;
     assert_eq!(notes(&mut connect(&standby, 0).await?, "shop").await, expected);
     Ok(())
 }
@@ -199,12 +208,15 @@ async fn a_drill_leaves_the_primary_alone_and_a_fence_moves_it_there_and_back() 
     const BACK: &str = "s3://bucketbound/back";
     let dirs = [(); 4].map(|()| tempfile::tempdir().expect("there is a temporary folder"));
     let primary = Cluster::start(without_latency(dirs[0].path(), 2)).await?;
-    let (standby, drill) = (beside(&primary, STANDBY, dirs[1].path()).await?, beside(&primary, DRILL, dirs[2].path()).await?);
+    let (standby, drill) =
+        (beside(&primary, STANDBY, dirs[1].path()).await?, beside(&primary, DRILL, dirs[2].path()).await?);
     let (sql, east) = (&mut connect(&primary, 0).await?, &primary.location());
     insist(sql, "CREATE DATABASE shop; CREATE TABLE shop.t AS SELECT 0 AS cents").await?;
     let shipper = ship(&primary);
     until(&standby, "shipped", sql).await?;
-    assert!(complaint(&standby, &["promote", "--fence", east]).await?.contains("none of its nodes is running"));
+    assert!(
+        complaint(&standby, &["promote", "--fence", east]).await?.contains("none of its nodes is running")
+    );
     standby.add_node(NodeOptions::default()).await?;
 
     assert!(complaint(&primary, &["ship", "--to", DRILL]).await?.contains("has a standby already"));
@@ -220,7 +232,9 @@ async fn a_drill_leaves_the_primary_alone_and_a_fence_moves_it_there_and_back() 
     for wrong in [&["promote", "--fence", east][..], &["promote", "--fence", STANDBY]] {
         assert!(complaint(&drill, wrong).await?.contains("replaces no primary"));
     }
-    assert!(complaint(&primary, &["ship", "--to", DRILL, "--additional"]).await?.contains("has been promoted"));
+    assert!(
+        complaint(&primary, &["ship", "--to", DRILL, "--additional"]).await?.contains("has been promoted")
+    );
     assert!(complaint(&standby, &["promote", "--fence", DRILL]).await?.contains("another cluster"));
     assert!(complaint(&standby, &["promote", "--fence", STANDBY]).await?.contains("another cluster"));
     assert!(complaint(&primary, &["promote", "--fence", STANDBY]).await?.contains("no backup"));
@@ -270,7 +284,8 @@ async fn a_drill_leaves_the_primary_alone_and_a_fence_moves_it_there_and_back() 
 async fn what_a_forced_promotion_has_lost_is_listed_at_the_fenced_primary() -> Result<()> {
     let (dir, standby_dir) = (tempfile::tempdir()?, tempfile::tempdir()?);
     let primary = Cluster::start(without_latency(dir.path(), 1)).await?;
-    let (sql, standby) = (&mut connect(&primary, 0).await?, beside(&primary, STANDBY, standby_dir.path()).await?);
+    let (sql, standby) =
+        (&mut connect(&primary, 0).await?, beside(&primary, STANDBY, standby_dir.path()).await?);
     insist(sql, "CREATE DATABASE m1; CREATE TABLE m1.payments AS SELECT 'kept' AS key").await?;
     insist(sql, "ALTER SYSTEM SET bucketbound.retention = '30 s'").await?;
     let shipper = ship(&primary);
@@ -291,7 +306,13 @@ async fn what_a_forced_promotion_has_lost_is_listed_at_the_fenced_primary() -> R
     tokio::time::sleep(30 * SECOND).await;
     primary.node(0).restart(lab::cluster::Cache::Empty).await?;
     assert!(refusal_at(&primary, 0).await.contains("57P03"));
-    assert!(connect_as_of(&primary, "now").await?.query("SET bucketbound.as_of = ''; DELETE FROM m1.payments").await.is_err());
+    assert!(
+        connect_as_of(&primary, "now")
+            .await?
+            .query("SET bucketbound.as_of = ''; DELETE FROM m1.payments")
+            .await
+            .is_err()
+    );
     let url = format!("postgresql://postgres@{}?options=-cbucketbound.as_of%3Dnow", primary.node(0).sql);
     let keys = async |flags: &[&str]| {
         let mut query = tokio::process::Command::new(BINARY);
@@ -300,7 +321,99 @@ async fn what_a_forced_promotion_has_lost_is_listed_at_the_fenced_primary() -> R
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         anyhow::Ok(String::from_utf8(output.stdout)?)
     };
-    let (then, last) = (keys(&["--as-of", promoted["moment"].as_str().unwrap_or_default()]).await?, keys(&[]).await?);
+    let (then, last) =
+        (keys(&["--as-of", promoted["moment"].as_str().unwrap_or_default()]).await?, keys(&[]).await?);
     assert_eq!(Vec::from_iter(last.lines().filter(|line| !then.contains(line))), ["m1,lost"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_answers_reads_with_the_primarys_rights_and_refuses_writes() -> Result<()> {
+    let (dir, standby_dir) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let (primary, mut sql) = platform(dir.path(), 1, &[]).await?;
+    let (sql, standby) = (&mut sql, beside(&primary, STANDBY, standby_dir.path()).await?);
+    insist(sql, "CREATE USER clerk PASSWORD 'clerk'; GRANT CONNECT ON DATABASE m1 TO clerk").await?;
+    let owner = &mut log_in(&primary, 0, "postgres", "m1").await?;
+    let set_up = "INSERT INTO t VALUES ('clerk'), ('boss'); CREATE TABLE secrets (n serial); \
+        ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON t USING (a = current_user); GRANT SELECT ON t TO clerk; \
+        CREATE FUNCTION wipe() RETURNS int LANGUAGE plpgsql AS 'BEGIN DELETE FROM t; RETURN 1; END'; \
+        CREATE VIEW mode AS SELECT pg_is_in_recovery()";
+    insist(owner, set_up).await?;
+    let _shipper = ship(&primary);
+    until(&standby, "shipped", sql).await?;
+    let env = [("BUCKETBOUND_PASSWORD".into(), "postgres".into())].into();
+    let options = NodeOptions { env, ..NodeOptions::default() };
+    futures::try_join!(standby.add_node(options.clone()), standby.add_node(options))?;
+    until(&standby, "applied", sql).await?;
+
+    let (administrator, clerk) =
+        (&mut log_in(&standby, 0, "postgres", "m1").await?, &mut log_in(&standby, 1, "clerk", "m1").await?);
+    assert_eq!(
+        log_in(&standby, 0, "clerk", "m2").await.err().as_ref().and_then(|it| it.code()),
+        Some("42501")
+    );
+    assert_eq!(
+        log_in(&standby, 0, "postgres", "m3").await.err().as_ref().and_then(|it| it.code()),
+        Some("3D000")
+    );
+    let reads = [
+        "SELECT a FROM t ORDER BY a",
+        "SELECT count(*) FROM secrets",
+        "SELECT count(*) FROM m2.t",
+        "SELECT count(*) FROM t, m2.t AS other",
+        "SELECT datname FROM pg_database ORDER BY 1",
+        "SELECT rolname FROM pg_roles WHERE rolname !~ '^pg_' ORDER BY 1",
+        "SELECT relname FROM pg_class WHERE relnamespace = 'public'::regnamespace ORDER BY 1",
+        "BEGIN; DECLARE c CURSOR FOR SELECT a FROM t ORDER BY a; SAVEPOINT s; FETCH 1 FROM c; ROLLBACK TO s; FETCH 1 FROM c; COMMIT",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT length(pg_export_snapshot()); COMMIT",
+    ];
+    let at_primary = &mut log_in(&primary, 0, "clerk", "m1").await?;
+    for query in reads {
+        assert_eq!(ask(administrator, query).await, ask(owner, query).await, "{query}");
+        assert_eq!(ask(clerk, query).await, ask(at_primary, query).await, "{query}");
+    }
+    assert_eq!((&*ask(clerk, reads[0]).await, &*ask(clerk, reads[1]).await), ("clerk", "42501"));
+    let modes =
+        "SELECT pg_is_in_recovery(); SELECT * FROM mode; SHOW in_hot_standby; SHOW transaction_read_only";
+    assert_eq!(ask(administrator, &format!("RESET ALL; {modes}")).await, "t,t,on,on");
+    for write in [
+        "INSERT INTO t VALUES ('x')",
+        "BEGIN READ WRITE; DELETE FROM t",
+        "SELECT wipe()",
+        "SELECT nextval('secrets_n_seq')",
+        "SELECT * FROM t FOR UPDATE",
+        "SELECT pg_advisory_lock(1)",
+        "CREATE TEMPORARY TABLE u (a int)",
+        "CREATE INDEX CONCURRENTLY ON t (a)",
+        "CREATE DATABASE m3",
+        "CREATE DATABASE m3 TEMPLATE m2",
+        "DROP DATABASE m2",
+        "CREATE ROLE late",
+        "ALTER SYSTEM SET bucketbound.retention = '1 s'",
+        "NOTIFY news",
+    ] {
+        assert_eq!(ask(administrator, write).await, "25006", "{write}");
+        insist(administrator, "ROLLBACK").await?;
+    }
+    for refused in ["LISTEN news", "SELECT pg_create_logical_replication_slot('slot', 'pgoutput')"] {
+        let code = ask(administrator, refused).await;
+        assert!(["0A000", "25006"].contains(&&*code), "{refused}: {code}");
+    }
+
+    // A transaction keeps its moment. A session that names the primary's waits for that.
+    assert_eq!(ask(administrator, "BEGIN; SELECT count(*) FROM t").await, "2");
+    insist(owner, "INSERT INTO t VALUES ('new'); REVOKE SELECT ON t FROM clerk").await?;
+    let (now, other) = (ask(sql, "SELECT now()").await, &mut log_in(&standby, 1, "postgres", "m1").await?);
+    assert_eq!(ask(other, &format!("SET bucketbound.as_of = '{now}'; SELECT count(*) FROM t")).await, "3");
+    assert_eq!(ask(other, "SET bucketbound.as_of = 'tomorrow'").await, "22023");
+    assert_eq!(ask(administrator, "SELECT count(*) FROM t; COMMIT; SELECT count(*) FROM t").await, "2,3");
+    assert_eq!(ask(clerk, reads[0]).await, "42501");
+    insist(sql, "ALTER ROLE clerk NOLOGIN").await?;
+    eventually("the clerk's session ends", async || Ok(clerk.query("SELECT 1").await.is_err())).await?;
+
+    printed(&standby, &["promote", "--force"]).await?;
+    assert!(administrator.query("SELECT 1").await.is_err());
+    let promoted = &mut log_in(&standby, 0, "postgres", "m1").await?;
+    assert_eq!(ask(promoted, &format!("{modes}; SELECT wipe()")).await, "f,f,off,off,1");
     Ok(())
 }

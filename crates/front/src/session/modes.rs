@@ -47,7 +47,7 @@ impl<B: Backend> Session<'_, B> {
 
     /// The defaults count as they were when the transaction began.
     pub(super) fn has_read_only_mode(&self) -> bool {
-        self.block.modes.read_only.unwrap_or(self.settings.at_start().read_only)
+        self.block.modes.read_only.unwrap_or(self.settings.at_start().read_only) || self.backend.is_standby()
     }
 
     /// The mode that has this name as a setting.
@@ -55,6 +55,7 @@ impl<B: Backend> Session<'_, B> {
         let Modes { isolation, read_only, deferrable } = self.block.modes;
         let chosen = match name {
             ISOLATION => isolation,
+            READ_ONLY if self.backend.is_standby() => Some("on"),
             READ_ONLY => read_only.map(settings::on_or_off),
             _ => deferrable.map(settings::on_or_off),
         };

@@ -32,7 +32,7 @@ impl<B: Backend> Session<'_, B> {
     pub(super) async fn share_the_present(&mut self) -> Result<()> {
         let limit = self.time_limit();
         let agreed =
-            self.watch.limit(limit, &self.cancel, pin!(self.backend.agree_on_time(&self.cancel))).await?;
+            self.watch.limit(limit, &self.cancel, pin!(self.backend.agree_on_moment(&self.cancel))).await?;
         self.block.shared_moment = Some(agreed.unwrap_or_else(|| self.now()));
         self.block.has_agreed_moment = true;
         self.check_moment().await

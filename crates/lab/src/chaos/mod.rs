@@ -155,7 +155,8 @@ async fn experiment(args: &Args) -> anyhow::Result<Report> {
     let node = NodeOptions { args: eager.into_iter().collect(), ..NodeOptions::default() };
     let nodes = vec![node; args.nodes.into()];
     let options = Options { binary: std::env::current_exe()?, dir: dir.clone(), storage, nodes };
-    let rig = Rig::start(options.clone(), shape(args.nodes.into(), args.databases, args.clients), seed).await?;
+    let rig =
+        Rig::start(options.clone(), shape(args.nodes.into(), args.databases, args.clients), seed).await?;
     let mut standby = if args.standby { Some(Standby::seed(&rig, options).await?) } else { None };
     if !args.present_only {
         let retention = if args.standby { regions::LEAST_RETENTION } else { args.retention };

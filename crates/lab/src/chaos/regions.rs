@@ -45,7 +45,8 @@ impl Standby {
         let mut said = BufReader::new(shipper.stdout.take().context("it was piped")?).lines();
         said.next_line().await?.context("the standby could not be seeded: see ship.log")?;
         let storage = Storage::External { url, variables: primary.variables("standby") };
-        let cluster = Cluster::start(Options { dir: options.dir.join("standby"), storage, nodes, ..options }).await?;
+        let cluster =
+            Cluster::start(Options { dir: options.dir.join("standby"), storage, nodes, ..options }).await?;
         Ok(Self { cluster, shipper })
     }
 
@@ -62,7 +63,11 @@ impl Standby {
     }
 
     /// One of the primary's nodes sleeps through the fence, with requests in its sockets. Returns as [`Rig::finish`] does.
-    pub async fn take_over(mut self, rig: &Rig, random: &mut StdRng) -> anyhow::Result<(History, Vec<String>)> {
+    pub async fn take_over(
+        mut self,
+        rig: &Rig,
+        random: &mut StdRng,
+    ) -> anyhow::Result<(History, Vec<String>)> {
         let (sleeper, delay) = (random.random_range(rig.nodes()), seconds(random, 1.0, 4.0));
         let (began, from) = (Instant::now(), rig.workload.now());
         let promote = async {
@@ -87,7 +92,9 @@ impl Standby {
 
         let nodes = self.cluster.nodes();
         let ended = nodes.iter().filter(|node| node.exit_status().is_some());
-        let ended = Vec::from_iter(ended.map(|node| format!("the standby's node {} ended:\n{}", node.index, node.log_tail())));
+        let ended = Vec::from_iter(
+            ended.map(|node| format!("the standby's node {} ended:\n{}", node.index, node.log_tail())),
+        );
         join_all(nodes.iter().map(|node| node.kill())).await;
         rig.workload.stop().await;
         try_join_all(nodes.iter().map(|node| node.restart(Cache::Empty))).await?;

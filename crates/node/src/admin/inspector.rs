@@ -7,8 +7,8 @@ use host::{Host, Map, TICK};
 use pages::{CacheConfig, Head, Image, PageError, PageStore};
 use parking_lot::Mutex;
 use protocol::{
-    Alone, Clock, Damage, Decisions, Directory, Epoch, GroupId, IncarnationId, LogRecovery, Rebuild,
-    Record, Resolver, ShardId, Succession, Timestamp, Version, keys,
+    Alone, Clock, Damage, Decisions, Directory, Epoch, GroupId, IncarnationId, LogRecovery, Rebuild, Record,
+    Resolver, ShardId, Succession, Timestamp, Version, keys,
 };
 use stores::Rehearsal;
 use tokio::sync::OnceCell;

@@ -55,6 +55,7 @@ pub struct Client {
     resumed: Arc<Mutex<Option<Box<Flight>>>>,
     /// See [`Patience`].
     is_patient: Arc<AtomicBool>,
+    pub(super) began_at_standby: bool,
 }
 
 /// A transaction being put together.
@@ -94,7 +95,21 @@ impl Client {
 
     pub(crate) fn new(node: Arc<Incarnations>) -> Self {
         let (failed_on, reservations, claim, arrived_in, resumed, writers, is_patient) = Default::default();
-        Self { node, failed_on, reservations, claim, arrived_in, resumed, writers, is_patient }
+        Self {
+            node,
+            failed_on,
+            reservations,
+            claim,
+            arrived_in,
+            resumed,
+            writers,
+            is_patient,
+            began_at_standby: false,
+        }
+    }
+
+    pub(crate) fn of_a_session(node: Arc<Incarnations>) -> Self {
+        Self { began_at_standby: node.shared.is_standby(), ..Self::new(node) }
     }
 
     pub(super) fn patience(&self) -> Option<Patience> {
@@ -444,6 +459,10 @@ impl Backend for Client {
         self.arrived_in.store(self.node.current_id().0, Relaxed);
     }
 
+    fn is_standby(&self) -> bool {
+        self.is_at_standby()
+    }
+
     fn set_patient(&mut self, is_patient: bool) {
         self.is_patient.store(is_patient, Relaxed);
     }
@@ -454,6 +473,9 @@ impl Backend for Client {
         time: Option<Duration>,
         direct: Option<Direct<'_>>,
     ) -> Option<Flight> {
+        if self.is_at_standby() {
+            return None;
+        }
         let mut draft = Draft::default();
         draft.add(statements);
         let plan = draft.plan(Goal::Commit);
@@ -488,9 +510,10 @@ impl Backend for Client {
     async fn whole(&mut self, statements: Vec<Routed>, ending: Ending, cancel: &Cancel) -> Outcome {
         if let ([only], Ending::Commit) = (&statements[..], ending)
             && only.statement.effect == Effect::CopyDatabase
+            && !self.is_at_standby()
         {
             return outcome(Box::pin(self.copy(only.clone(), cancel)).await);
-        } else if statements.iter().any(|routed| routed.terms.as_of.is_some()) {
+        } else if self.is_at_standby() || statements.iter().any(|routed| routed.terms.as_of.is_some()) {
             return match ending {
                 Ending::Commit => Box::pin(self.begin().commit(statements, cancel)).await,
                 Ending::Rollback => Box::pin(self.begin().run(statements, false, cancel)).await,
@@ -525,6 +548,9 @@ impl Backend for Client {
         early: bool,
         cancel: &Cancel,
     ) -> Result<Description, SqlError> {
+        if self.is_at_standby() {
+            return Box::pin(self.begin().describe(statement, cancel)).await;
+        }
         self.describe_on(statement, None, early, cancel).await.map_err(Refusal::into_error)
     }
 
@@ -542,12 +568,21 @@ impl Backend for Client {
     async fn exists(&mut self, database: &str) -> Result<bool, SqlError> {
         if database == ALWAYS_THERE {
             return Ok(true);
+        } else if self.is_at_standby() {
+            let (name, cancel) = (Arc::from(database), Cancel::default());
+            let mut transaction = self.begin();
+            let found = transaction.databases(Some(vec![Arc::clone(&name)]), &name, &cancel);
+            return Ok(!Box::pin(found).await?.is_empty());
         }
         let existence = self.existence(&ShardId(database.into()), &Cancel::default()).await;
         existence.map(|existence| existence.exists).map_err(Refusal::into_error)
     }
 
     async fn revision(&mut self, database: &str) -> Result<Option<u128>, SqlError> {
+        // An owner's is ahead of what we would read.
+        if self.is_at_standby() {
+            return Ok(None);
+        }
         match self.ask(&ShardId(database.into()), Task::Revision, false, &Cancel::default()).await {
             Ok(Reply::Revision(revision)) => Ok(Some(revision)),
             Ok(reply) => Err(Refusal::unexpected(reply).into_error()),
@@ -565,6 +600,13 @@ impl Backend for Client {
         let agreed =
             incarnation.health.unless_canceled(cancel, incarnation.timekeeper.agree_in_order()).await;
         agreed.map(|now| Some(now.micros())).map_err(as_error(cancel))
+    }
+
+    async fn agree_on_moment(&mut self, cancel: &Cancel) -> Result<Option<i64>, SqlError> {
+        match self.applied_moment(cancel).await.map_err(Refusal::into_error)? {
+            Some(applied) => Ok(Some(applied.micros())),
+            None => self.agree_on_time(cancel).await,
+        }
     }
 
     async fn check_range(&mut self, moment: i64, cancel: &Cancel) -> Result<(), SqlError> {
@@ -631,16 +673,23 @@ impl Backend for Client {
     }
 
     async fn listen(&mut self, database: Option<Arc<str>>) -> Result<Box<dyn front::Listener>, SqlError> {
+        self.expect_primary("LISTEN")?;
         let follower = super::listener::Follower::begin(self.node.clone(), database.map(ShardId)).await;
         Ok(Box::new(follower.map_err(Refusal::into_error)?))
     }
 
     fn feed(&self) -> Result<Box<dyn front::Feed>, SqlError> {
+        self.expect_primary("logical replication")?;
         Ok(Box::new(super::feed::Reader::new(self.node.clone())))
     }
 
     fn revocations(&self) -> Option<Box<dyn front::Revocations>> {
-        Some(Box::new(super::revocations::Marks::of(&self.node.shared)))
+        // The marks are not shipped.
+        if self.is_at_standby() {
+            None
+        } else {
+            Some(Box::new(super::revocations::Marks::of(&self.node.shared)))
+        }
     }
 
     fn number_transaction(&self) -> Option<std::num::NonZeroU64> {

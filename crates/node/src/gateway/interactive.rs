@@ -107,6 +107,8 @@ pub struct Interactive {
     wants_provisional: bool,
     /// One of its steps has given only a window of its rows.
     has_windows: bool,
+    /// At a standby, the moment that it reads, from its first statement on.
+    applied: Option<Timestamp>,
     /// The [guard](sql::advisory::guard) of the `setval` that is about to run.
     guard: Option<Routed>,
     unheard: Unheard,
@@ -142,6 +144,7 @@ impl Interactive {
             floor: None,
             wants_provisional: false,
             has_windows: false,
+            applied: None,
             guard: None,
             unheard: Unheard::default(),
             spent: Duration::ZERO,
@@ -676,6 +679,23 @@ impl Interactive {
         }
     }
 
+    /// `None` at a primary.
+    async fn applied_moment(&mut self, cancel: &Cancel) -> Result<Option<Timestamp>, Refusal> {
+        if self.applied.is_none() && self.client.is_at_standby() {
+            self.applied = Box::pin(self.client.applied_moment(cancel)).await?;
+        }
+        Ok(self.applied)
+    }
+
+    async fn date(&mut self, statements: &mut [Routed], cancel: &Cancel) -> Result<(), Refusal> {
+        if !statements.is_empty()
+            && let Some(applied) = self.applied_moment(cancel).await?
+        {
+            statements.iter_mut().for_each(|routed| super::standby::date(routed, applied));
+        }
+        Ok(())
+    }
+
     fn unpin(&self, touched: &Touched, ended: Option<Token>) {
         if touched.footing != Footing::Tip || ended.is_some() {
             self.tell_owner(touched, Notice::Unpin(touched.pin, ended));
@@ -694,7 +714,10 @@ fn perhaps_outdated(mut results: Results) -> Results {
 }
 
 impl Transaction for Interactive {
-    async fn run(&mut self, statements: Vec<Routed>, early_counts: bool, cancel: &Cancel) -> Outcome {
+    async fn run(&mut self, mut statements: Vec<Routed>, early_counts: bool, cancel: &Cancel) -> Outcome {
+        if let Err(refusal) = self.date(&mut statements, cancel).await {
+            return outcome(Err(refusal));
+        }
         self.give_up_copies_before(&statements);
         let (mut statements, mut all) = (statements.into_iter().peekable(), Results::default());
         while let Some(first) = statements.next().filter(|_| all.error.is_none()) {
@@ -776,7 +799,8 @@ impl Transaction for Interactive {
         self.as_past(query)
     }
 
-    async fn describe(&mut self, routed: Routed, cancel: &Cancel) -> Result<Description, SqlError> {
+    async fn describe(&mut self, mut routed: Routed, cancel: &Cancel) -> Result<Description, SqlError> {
+        self.date(std::slice::from_mut(&mut routed), cancel).await.map_err(Refusal::into_error)?;
         if routed.terms.as_of.is_some() {
             return self.client.describe_on(routed, None, false, cancel).await.map_err(Refusal::into_error);
         }
@@ -795,6 +819,9 @@ impl Transaction for Interactive {
         beside: &Arc<str>,
         cancel: &Cancel,
     ) -> Result<Vec<String>, SqlError> {
+        if let Some(applied) = self.applied_moment(cancel).await.map_err(Refusal::into_error)? {
+            return front::Backend::databases_as_of(&mut self.client, applied.micros(), among, cancel).await;
+        }
         self.list(among, &ShardId(beside.clone()), cancel).await.map_err(Refusal::into_error)
     }
 
@@ -848,6 +875,9 @@ impl Transaction for Interactive {
 
     /// A read of the past cannot go with the commit, so it runs first, and so does whatever comes before it.
     async fn commit(&mut self, mut statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
+        if let Err(refusal) = self.date(&mut statements, cancel).await {
+            return outcome(Err(refusal));
+        }
         self.give_up_copies_before(&statements);
         let Some(last) = statements.iter().rposition(|routed| routed.terms.as_of.is_some()) else {
             return self.commit_in_present(statements, cancel).await;

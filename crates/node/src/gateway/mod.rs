@@ -19,5 +19,6 @@ mod reservations;
 mod revocations;
 pub mod shipment;
 mod slices;
+mod standby;
 mod tries;
 mod windows;

@@ -28,6 +28,9 @@ pub fn moment_of(terms: &Terms) -> Option<Timestamp> {
 impl Client {
     /// Refuses a moment that is too old, or in the future.
     pub async fn check_moment(&self, moment: Timestamp, cancel: &Cancel) -> Result<(), Refusal> {
+        if self.is_at_standby() {
+            Box::pin(self.await_applied(moment, cancel)).await?;
+        }
         let incarnation = self.node.current();
         incarnation.health.unless_canceled(cancel, incarnation.timekeeper.check(moment)).await
     }

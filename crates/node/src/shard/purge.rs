@@ -105,6 +105,7 @@ impl Purger {
             self.runner.run_unlocked(shard, &image, &query, Goal::Rollback, &mut effort).await?.results;
         let error = match results.answers.first().and_then(Leftovers::of) {
             Some(found) => {
+                self.shared.expect_primary()?;
                 let drop_leftovers = self.shared.drop_leftovers.get().ok_or(Cause::Overloaded)?;
                 drop_leftovers(shard.id.0.clone(), found).await.err()
             }

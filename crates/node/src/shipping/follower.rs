@@ -5,12 +5,19 @@ use std::{sync::Arc, time::Duration};
 
 use bucket::Bucket;
 use front::Cancel;
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{OptionFuture, try_join_all},
+    stream,
+};
 use host::{Host, TICK};
 use parking_lot::Mutex;
 use protocol::{IncarnationId, Members, ShardId, Timestamp};
 
-use super::windows::{Backlog, POLL_FOR_WINDOW, Runs, Window, Windows};
+use super::{
+    applied::Applied,
+    windows::{Backlog, POLL_FOR_WINDOW, Runs, Window, Windows},
+};
 use crate::{
     admin::backup::{BackupError, Target},
     cluster::routes::Router,
@@ -73,6 +80,7 @@ impl Follower {
                 biased;
                 ended = target.until_promoted(LOOK_EVERY) => ended,
                 ended = self.follow(&target) => ended,
+                never = self.let_the_past_expire() => never,
             };
             // The retention record takes our clock past the promotion.
             let learn = async { Ok::<_, BackupError>((ended?, self.shared.retention.newest().await?)) };
@@ -83,7 +91,17 @@ impl Follower {
             self.host.sleep(LOOK_EVERY).await;
         }
         tracing::info!("the standby has been promoted");
+        OptionFuture::from(self.shared.applied.as_ref().map(Applied::end)).await;
+        self.shared.front.end_standby();
         let _ = self.shared.is_primary.set(());
+    }
+
+    /// The retention counts back from the applied moment, which a node without clients would never look at.
+    async fn let_the_past_expire<Never>(&self) -> Never {
+        loop {
+            OptionFuture::from(self.shared.applied.as_ref().map(Applied::newest)).await;
+            self.host.sleep(LONGEST_OUTAGE).await;
+        }
     }
 
     /// Returns once the final window has been applied, and the bucket says so.
@@ -113,7 +131,7 @@ impl Follower {
                 }
                 return Err(error);
             }
-            windows.mark_applied(last.number).await;
+            windows.mark_applied(last).await;
             *self.applied.lock() = Some(last.through);
             if last.number / TIDY_EVERY > applied.number / TIDY_EVERY {
                 windows.tidy().await;

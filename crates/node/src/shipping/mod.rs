@@ -9,10 +9,11 @@
 //! transaction has one stamp, so a window holds it whole. The standby's owners append those deltas with their own stamps, and
 //! make their own logs and snapshots. The primary keeps nothing for any of this, and never waits.
 //!
-//! > **Only a window that is stored under its number counts, and clients come in only once the last has been applied.**
+//! > **Only a window that is stored under its number counts, and clients write only once the last has been applied.**
 //!
 //! A promotion then [retires](succession) the primary, at once or as soon as a shipper can reach it. `models/standby.py` checks all this.
 
+pub mod applied;
 pub mod applier;
 pub mod follower;
 pub mod shipper;

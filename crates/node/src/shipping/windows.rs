@@ -6,7 +6,7 @@
 //!
 //! ```text
 //! cluster/standby/window/<number>                newest first. Number 0 is the backup, and is not stored
-//! cluster/standby/applied/<number>               newest first, and empty
+//! cluster/standby/applied/<number>               newest first
 //! cluster/standby/part/<number>-<nonce>-<index>  of what is too large to lie in its window
 //! ```
 
@@ -28,7 +28,7 @@ use crate::rpc::shipping::{Blob, Shipped};
 const WINDOWS: &str = "cluster/standby/window/";
 const MARKS: &str = "cluster/standby/applied/";
 const PARTS: &str = "cluster/standby/part/";
-pub(super) const POLL_FOR_WINDOW: Duration = Duration::from_millis(200);
+pub const POLL_FOR_WINDOW: Duration = Duration::from_millis(200);
 /// Of one blob. A connection between regions carries about one in a tenth of a second.
 const PARTS_AT_ONCE: usize = 16;
 /// A follower that is behind applies up to so many windows together, and so many bytes beyond the first.
@@ -58,6 +58,20 @@ impl Window {
     }
 }
 
+/// Says that every change up to the end of a window is durable in the standby's logs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Mark {
+    pub number: u64,
+    pub through: Timestamp,
+    pub is_final: bool,
+}
+
+impl From<&Window> for Mark {
+    fn from(&Window { number, through, is_final, .. }: &Window) -> Self {
+        Self { number, through, is_final }
+    }
+}
+
 fn numbered(folder: &str, number: u64) -> String {
     format!("{folder}{:020}", u64::MAX - number)
 }
@@ -81,8 +95,10 @@ pub fn check_object(key: &str, body: &Bytes) -> Result<bool, Corrupt> {
         Window::decode(key, body).map(|_| true)
     } else if window_of_part(key).is_some() {
         envelope::unwrap::<Bytes>(key, body).map(|_| true)
+    } else if number_in(MARKS, key).is_some() {
+        envelope::unwrap::<Mark>(key, body).map(|_| true)
     } else {
-        Ok(number_in(MARKS, key).is_some())
+        Ok(false)
     }
 }
 
@@ -233,9 +249,24 @@ impl Windows {
         Ok(runs.map_err(|error| Corrupt::new(&numbered(WINDOWS, window.number), error))?)
     }
 
-    /// Every change up to the end of this window is durable in the standby's logs.
-    pub(super) async fn mark_applied(&self, number: u64) {
-        self.bucket().put(&numbered(MARKS, number), Bytes::new()).await;
+    pub(super) async fn mark_applied(&self, window: &Window) {
+        self.bucket().put(&numbered(MARKS, window.number), envelope::wrap(&Mark::from(window))).await;
+    }
+
+    /// The highest, which takes one listing if that is the `known` one. It is no lower, though the bucket may have lost that.
+    pub(super) async fn mark(&self, known: Option<Mark>) -> Result<Mark, PageError> {
+        let known = known.unwrap_or(Mark::from(&self.backup));
+        loop {
+            let number = self.highest(MARKS).await;
+            if number <= known.number {
+                return Ok(known);
+            }
+            // It is deleted only once there is a higher one.
+            let key = numbered(MARKS, number);
+            if let Some(body) = self.bucket().get(&key).await {
+                return Ok(envelope::unwrap(&key, &body)?);
+            }
+        }
     }
 
     /// Deletes what has been applied, with whatever shippers that lost a race have left there.

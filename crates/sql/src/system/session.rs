@@ -102,7 +102,12 @@ pub const BUILTINS: &[Builtin] = &[
     define("version", &[], Text, |_, _| {
         Ok(concat!("PostgreSQL 15.0 (Bucketbound ", env!("CARGO_PKG_VERSION"), ")").into())
     }),
-    define("pg_is_in_recovery", &[], Bool, |_, _| Ok(false.into())),
+    define("pg_is_in_recovery", &[], Bool, |context, _| {
+        let own = context.settings.as_ref().map_or(Some(&[][..]), |it| it.own.as_deref());
+        let is_on =
+            |(name, value): &(String, String)| name == crate::Settings::IN_HOT_STANDBY && value == "on";
+        Ok(own.map_or_else(|| settings(context), Ok)?.iter().any(is_on).into())
+    }),
     define("pg_client_encoding", &[], Name, |_, _| Ok("UTF8".into())),
     define("getdatabaseencoding", &[], Name, |_, _| Ok("UTF8".into())),
     define("pg_encoding_to_char", &[Int4], Name, |_, code| {

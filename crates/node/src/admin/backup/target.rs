@@ -397,7 +397,8 @@ impl Target {
 
     /// Lets nodes in, unless that has been done, and returns the newest record. With a purpose, they only follow.
     async fn found_cluster(&self, purpose: Option<Purpose>) -> Result<Record, BackupError> {
-        let (is_standby, replaces_source) = (purpose.is_some(), purpose.is_some_and(|it| it != Purpose::Drill));
+        let (is_standby, replaces_source) =
+            (purpose.is_some(), purpose.is_some_and(|it| it != Purpose::Drill));
         loop {
             let record = self.newest().await?.ok_or(BackupError::NoBackup)?;
             record.standing().expect_backup()?;

@@ -37,7 +37,11 @@ impl Regions<'_> {
                 }
             }
         };
-        self.primary.world.timeout(5 * PATIENCE, insist).await.ok_or_else(|| wrong("the promotion never ends"))
+        self.primary
+            .world
+            .timeout(5 * PATIENCE, insist)
+            .await
+            .ok_or_else(|| wrong("the promotion never ends"))
     }
 
     async fn is_fenced(&self) -> bool {
@@ -56,7 +60,8 @@ impl Regions<'_> {
         }
         let (login, as_of) = (Login::default(), Some(("bucketbound.as_of", "now")));
         let ask = async |sql: &str| {
-            let stream = cluster.connect(cluster.dice.within(cluster.machines())).map_err(|it| it.to_string())?;
+            let stream =
+                cluster.connect(cluster.dice.within(cluster.machines())).map_err(|it| it.to_string())?;
             let answers = async { Connection::open_with(stream, &login, as_of).await?.query(sql).await };
             answers.await.map_err(|failure| failure.to_string())
         };
@@ -74,7 +79,9 @@ impl Regions<'_> {
             let is_late = |it: &&lab::history::Transaction| {
                 it.start > fenced_at && it.outcome == Outcome::Committed && !it.databases().is_empty()
             };
-            all.iter().find(is_late).map_or(Ok(()), |it| Err(wrong(format!("the old primary has answered {it:?}"))))
+            all.iter()
+                .find(is_late)
+                .map_or(Ok(()), |it| Err(wrong(format!("the old primary has answered {it:?}"))))
         })
     }
 
@@ -126,8 +133,16 @@ async fn promote_in_a_storm(
         is_over.set(true);
         promoted.map(|moment| (moment, cluster.workload.now()))
     };
-    let shippers = (0..dice.pick(&[0, 1, 1, 2])).map(|number| regions.ship_fitfully(CLIENTS - number, &is_over));
-    let (moment, fenced_at) = join!(promote, join_all(storms), join_all(shippers), churn(cluster, &is_over)).0?;
+    let shippers =
+        (0..dice.pick(&[0, 1, 1, 2])).map(|number| regions.ship_fitfully(CLIENTS - number, &is_over));
+    let (promoted, read, ..) = join!(
+        promote,
+        regions.keep_reading(&is_over),
+        join_all(storms),
+        join_all(shippers),
+        churn(cluster, &is_over)
+    );
+    let (moment, fenced_at) = read.and(promoted)?;
     regions.expect_retired(fenced_at).await.map(|()| moment)
 }
 
@@ -187,7 +202,8 @@ pub async fn a_node_joins_as_its_cluster_is_fenced(cluster: &Cluster) -> Step {
     let mut has_committed = false;
     if let Some(mut session) = session {
         let write = crate::cluster::whole(&[Action::Append(list(0))]);
-        has_committed = cluster.until(secs(10), async || session.run(&write).await == Outcome::Committed).await;
+        has_committed =
+            cluster.until(secs(10), async || session.run(&write).await == Outcome::Committed).await;
     }
     reinstate(cluster).await;
     if has_committed { Err(wrong("a node has acknowledged a write after the fence")) } else { Ok(()) }
@@ -209,7 +225,9 @@ pub async fn a_fence_is_cut_short(cluster: &Cluster) -> Step {
     let outcome = session.run(&crate::cluster::whole(&[Action::Append(list(0))])).await;
     drop(blind);
     reinstate(cluster).await;
-    (outcome != Outcome::Committed).then_some(()).ok_or_else(|| wrong("a write was acknowledged after the fence"))
+    (outcome != Outcome::Committed)
+        .then_some(())
+        .ok_or_else(|| wrong("a write was acknowledged after the fence"))
 }
 
 /// Its shipper sees the promotion, and leaves the primary alone. Nor can a slip of the operator's make it a real standby.
@@ -263,7 +281,9 @@ pub async fn a_distant_standby_takes_over_without_loss(cluster: &Cluster) -> Ste
     let fenced_at = cluster.workload.now();
     regions.await_service().await?;
     let served_at = cluster.workload.now();
-    let last = cluster.workload.inspect(|all| all.iter().rfind(|it| it.outcome == Outcome::Committed).map(|it| it.end));
+    let last = cluster
+        .workload
+        .inspect(|all| all.iter().rfind(|it| it.outcome == Outcome::Committed).map(|it| it.end));
     let (took, out) = (served_at - began, served_at.saturating_sub(last.unwrap_or(began)));
     tracing::info!(?took, ?out, "promoted");
     drop(shipper);

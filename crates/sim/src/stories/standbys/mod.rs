@@ -1,6 +1,7 @@
 //! A second cluster, in a bucket of its own, that is shipped to and promoted. It must then hold every page as the first did at one moment.
 
 mod fencing;
+mod reading;
 
 use std::{cell::Cell, collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -17,7 +18,7 @@ use protocol::{ShardId, Timestamp};
 use stores::Latency;
 use tokio::sync::SetOnce;
 
-pub use self::fencing::*;
+pub use self::{fencing::*, reading::*};
 use super::Step;
 use crate::{
     Cluster, Halt, Point, Setup, Verb, aborts::storm_of_aborts, executor::Process, millis, network::CLIENTS,
@@ -85,7 +86,11 @@ impl<'c> Regions<'c> {
     }
 
     /// The standby's nodes have settings of their own. None is running yet, and nor is a shipper.
-    async fn seed_for(purpose: Purpose, primary: &'c Cluster, prepare: impl FnOnce(&mut Setup)) -> Step<Self> {
+    async fn seed_for(
+        purpose: Purpose,
+        primary: &'c Cluster,
+        prepare: impl FnOnce(&mut Setup),
+    ) -> Step<Self> {
         let mut setup = Setup { storm: primary.setup.storm, ..Setup::draw(&primary.dice) };
         prepare(&mut setup);
         let mut standby = Cluster::new(&primary.executor, setup);
@@ -115,11 +120,13 @@ impl<'c> Regions<'c> {
 
     fn ship(&self, machine: usize) -> Tool {
         let tool = Tool::start(self.primary, machine);
-        let (shipper, source, failure) = (self.shipper(&tool), tool.bucket(self.primary), self.failure.clone());
+        let (shipper, source, failure) =
+            (self.shipper(&tool), tool.bucket(self.primary), self.failure.clone());
         tool.host.spawn(async move {
             let Backup { host, target, .. } = &shipper.backup;
             let succession = Succession { host, source: &source, target, place: PLACE };
-            let ended: Result<_, BackupError> = async { succession.conclude(shipper.run().await?).await }.await;
+            let ended: Result<_, BackupError> =
+                async { succession.conclude(shipper.run().await?).await }.await;
             if let Err(error) = ended {
                 let _ = failure.set(error.to_string());
             }
@@ -166,10 +173,12 @@ impl<'c> Regions<'c> {
             .ok_or_else(|| wrong("the shipper never catches up"))
     }
 
-    /// Returns once one of the standby's nodes has let a client in.
+    /// Returns once one of the standby's nodes has let a client in that may write.
     async fn await_service(&self) -> Step {
         let standby = &self.standby;
-        let is_open = async || standby.log_in(standby.dice.within(standby.machines())).await.is_ok();
+        let ask =
+            async || standby.ask(standby.dice.within(standby.machines()), "SELECT pg_is_in_recovery()").await;
+        let is_open = async || ask().await.is_ok_and(|it| it == "f");
         standby.until(PATIENCE, is_open).await.then_some(()).ok_or_else(|| wrong("the promotion never ends"))
     }
 
@@ -271,7 +280,8 @@ async fn ship_through(cluster: &Cluster, storm: impl Future<Output = Step>) -> S
     if has_nodes {
         regions.start_nodes().await;
     }
-    let shippers = join_all((0..dice.pick(&[1, 1, 2])).map(|number| regions.ship_fitfully(CLIENTS - number, &is_over)));
+    let shippers =
+        join_all((0..dice.pick(&[1, 1, 2])).map(|number| regions.ship_fitfully(CLIENTS - number, &is_over)));
     let storms = async {
         let of_standby = async {
             for _ in (0..2).filter(|_| has_nodes) {
@@ -294,8 +304,8 @@ async fn ship_through(cluster: &Cluster, storm: impl Future<Output = Step>) -> S
         let is_now = dice.chance(0.6);
         if is_now { regions.promote().await.map(Some) } else { Ok(None) }
     };
-    let (stormed, early, _) = join!(storms, early, shippers);
-    let moment = match stormed.and(early)? {
+    let (stormed, early, read, _) = join!(storms, early, regions.keep_reading(&is_over), shippers);
+    let moment = match stormed.and(read).and(early)? {
         Some(moment) => moment,
         None => {
             let _shipper = regions.ship(CLIENTS);
@@ -444,8 +454,14 @@ pub async fn a_standby_changes_no_page_itself(cluster: &Cluster) -> Step {
     regions.start_nodes().await;
     cluster.insist("DELETE FROM shop.t WHERE n > 20").await?;
     cluster.sleep(secs(15)).await;
-    if regions.standby.log_in(0).await.err().is_none_or(|failure| failure.code() != Some("57P03")) {
-        return Err(wrong("a standby has not refused a client"));
+    if regions
+        .standby
+        .ask(0, "DELETE FROM shop.t")
+        .await
+        .err()
+        .is_none_or(|failure| failure.code() != Some("25006"))
+    {
+        return Err(wrong("a standby has not refused a write"));
     }
     cluster.rewrite("shop").await?;
     regions.catch_up().await?;
