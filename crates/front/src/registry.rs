@@ -297,7 +297,7 @@ impl Registry {
 
     /// For a login that began at a standby.
     pub fn check_not_promoted(&self) -> Result<()> {
-        if self.is_promoted.load(SeqCst) {
+        if self.is_promoted.load(SeqCst) && !self.is_retired.load(SeqCst) {
             fail!(CANNOT_CONNECT_NOW, "this standby has just been promoted");
         }
         Ok(())

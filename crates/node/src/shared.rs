@@ -86,11 +86,13 @@ impl Shared {
     /// An incarnation must call this before it serves. One that learns of it only later is about to be sealed.
     pub fn heed_retirement(&self, members: &Members) {
         if let Some(shipped) = members.retired()
-            && !self.is_retired.swap(true, SeqCst)
+            && !self.is_retired()
         {
             tracing::warn!("a standby has taken this cluster's place, so only its past can be read");
             self.retention.hold_at(Some(shipped));
             self.front.retire();
+            // Only now, since a client that begins from here on must have named a moment.
+            self.is_retired.store(true, SeqCst);
         }
     }
 

@@ -287,6 +287,7 @@ async fn what_a_forced_promotion_has_lost_is_listed_at_the_fenced_primary() -> R
     let (sql, standby) =
         (&mut connect(&primary, 0).await?, beside(&primary, STANDBY, standby_dir.path()).await?);
     insist(sql, "CREATE DATABASE m1; CREATE TABLE m1.payments AS SELECT 'kept' AS key").await?;
+    insist(sql, "CREATE USER clerk").await?;
     insist(sql, "ALTER SYSTEM SET bucketbound.retention = '30 s'").await?;
     let shipper = ship(&primary);
     until(&standby, "shipped", sql).await?;
@@ -371,6 +372,7 @@ async fn a_standby_answers_reads_with_the_primarys_rights_and_refuses_writes() -
     for query in reads {
         assert_eq!(ask(administrator, query).await, ask(owner, query).await, "{query}");
         assert_eq!(ask(clerk, query).await, ask(at_primary, query).await, "{query}");
+        futures::try_join!(insist(clerk, "ROLLBACK"), insist(at_primary, "ROLLBACK"))?;
     }
     assert_eq!((&*ask(clerk, reads[0]).await, &*ask(clerk, reads[1]).await), ("clerk", "42501"));
     let modes =

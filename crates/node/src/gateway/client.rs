@@ -109,7 +109,7 @@ impl Client {
     }
 
     pub(crate) fn of_a_session(node: Arc<Incarnations>) -> Self {
-        Self { began_at_standby: node.shared.is_standby(), ..Self::new(node) }
+        Self { began_at_standby: node.shared.is_standby() || node.shared.is_retired(), ..Self::new(node) }
     }
 
     pub(super) fn patience(&self) -> Option<Patience> {

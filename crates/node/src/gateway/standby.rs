@@ -2,6 +2,8 @@
 //!
 //! Its session does not know that. It checks rights as it would for the present, and each database has its own grants and
 //! policies as of that moment. The node reads the roles in the same way.
+//!
+//! A client that a [retired](protocol::retirement) cluster has let in is served likewise, as of that cluster's end.
 
 use front::{Cancel, Routed};
 use protocol::Timestamp;
@@ -24,11 +26,12 @@ impl Client {
 
     /// The moment for a transaction that begins now. `None` at a primary.
     pub async fn applied_moment(&self, cancel: &Cancel) -> Result<Option<Timestamp>, Refusal> {
-        let Some(applied) = self.node.shared.applied.as_ref().filter(|_| self.is_at_standby()) else {
-            return Ok(None);
-        };
-        let incarnation = self.node.current();
+        let (shared, incarnation) = (&self.node.shared, self.node.current());
         let health = &incarnation.health;
+        if self.began_at_standby && shared.is_retired() {
+            return Box::pin(health.unless_canceled(cancel, incarnation.timekeeper.agree())).await.map(Some);
+        }
+        let Some(applied) = shared.applied.as_ref().filter(|_| self.is_at_standby()) else { return Ok(None) };
         let newest = async { Ok(health.within_deadline(applied.newest()).await?) };
         match Box::pin(health.unless_canceled(cancel, newest)).await {
             Ok(Ok(Some(moment))) => Ok(Some(moment)),
@@ -45,7 +48,8 @@ impl Client {
     /// For a moment that a client has named. The primary's `now()` is soon applied, so a client can read its own writes here.
     pub(super) async fn await_applied(&self, moment: Timestamp, cancel: &Cancel) -> Result<(), Refusal> {
         let (shared, began) = (&self.node.shared, self.node.shared.host.now());
-        while shared.applied.as_ref().is_some_and(|it| it.known() < moment)
+        while !shared.is_retired()
+            && shared.applied.as_ref().is_some_and(|it| it.known() < moment)
             && let Some(applied) = self.applied_moment(cancel).await?
             && applied < moment
         {

@@ -157,6 +157,7 @@ pub static STORIES: &[Story] = &stories![
     standbys::a_storm_ends_in_a_fence in |_| {},
     standbys::a_storm_ends_in_a_forced_promotion in |_| {},
     standbys::a_node_joins_as_its_cluster_is_fenced in copies::keeping_everything,
+    standbys::a_gateway_has_not_seen_the_bar in copies::keeping_everything,
     standbys::a_fence_is_cut_short in copies::keeping_everything,
     standbys::a_drill_is_promoted_beside_the_standby in copies::keeping_everything,
     standbys::a_distant_standby_takes_over_without_loss in standbys::prepare_distance,

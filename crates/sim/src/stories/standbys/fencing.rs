@@ -5,7 +5,7 @@ use std::{cell::Cell, time::Duration};
 use futures::{future::join_all, join};
 use lab::{
     client::{Connection, Login},
-    history::{Action, Hindsight, Outcome},
+    history::{Action, Hindsight, Outcome, Transaction},
 };
 use node::{BackupError, Purpose, Succession};
 use protocol::{Timestamp, keys, retirement};
@@ -13,8 +13,8 @@ use stores::Latency;
 
 use super::{PATIENCE, Regions, SLEEPER, Tool, churn, file_of, wrong};
 use crate::{
-    Cluster, Point, Setup, Verb,
-    cluster::list,
+    Cluster, Halt, Point, Setup, Verb,
+    cluster::{list, whole},
     network::CLIENTS,
     run::heal,
     secs,
@@ -69,14 +69,12 @@ impl Regions<'_> {
         if !cluster.until(PATIENCE, async || ask(past).await.is_ok()).await {
             return Err(wrong(format!("the old primary does not show its past: {:?}", ask(past).await)));
         }
-        for sql in ["SELECT FROM d0.lists", "CREATE ROLE late"] {
-            if ask(&format!("SET bucketbound.as_of = ''; {sql}")).await.is_ok() {
-                return Err(wrong(format!("the old primary has answered {sql}")));
-            }
+        if ask("SET bucketbound.as_of = ''; CREATE ROLE late").await.is_ok() {
+            return Err(wrong("the old primary has taken a write"));
         }
         cluster.workload.stop().await;
         cluster.workload.inspect(|all| {
-            let is_late = |it: &&lab::history::Transaction| {
+            let is_late = |it: &&Transaction| {
                 it.start > fenced_at && it.outcome == Outcome::Committed && !it.databases().is_empty()
             };
             all.iter()
@@ -147,10 +145,13 @@ async fn promote_in_a_storm(
 }
 
 async fn seed_a_shop(cluster: &Cluster) -> Step<Regions<'_>> {
-    let hindsight = Hindsight { readers: 0, copiers: 0, retention: Some(secs(86_400)) };
-    cluster.workload.look_back(hindsight).await.map_err(wrong)?;
+    cluster.insist("ALTER SYSTEM SET bucketbound.retention = '24 hours'").await?;
     cluster.open_shop().await?;
-    Regions::seed_for(Purpose::Standby, cluster, |_| {}).await
+    let regions = Regions::seed_for(Purpose::Standby, cluster, |_| {}).await?;
+    // The standby's past begins at its seed.
+    let hindsight = Hindsight { readers: cluster.dice.pick(&[0, 1]), copiers: 0, retention: Some(secs(86_400)) };
+    cluster.workload.look_back(hindsight).await.map_err(wrong)?;
+    Ok(regions)
 }
 
 /// The command is killed a few times first.
@@ -201,7 +202,7 @@ pub async fn a_node_joins_as_its_cluster_is_fenced(cluster: &Cluster) -> Step {
     let (session, _blind) = join!(join, retirement::retire(&tool.host, &bucket, Timestamp::default())).0?;
     let mut has_committed = false;
     if let Some(mut session) = session {
-        let write = crate::cluster::whole(&[Action::Append(list(0))]);
+        let write = whole(&[Action::Append(list(0))]);
         has_committed =
             cluster.until(secs(10), async || session.run(&write).await == Outcome::Committed).await;
     }
@@ -212,8 +213,8 @@ pub async fn a_node_joins_as_its_cluster_is_fenced(cluster: &Cluster) -> Step {
 /// The first command dies after its bar, while an owner is paused. That one wakes once the second has ended, and lists nothing.
 pub async fn a_fence_is_cut_short(cluster: &Cluster) -> Step {
     cluster.serves(0, 0).await;
-    let owner = cluster.owner(0).ok_or(crate::Halt::Astray)?;
-    let mut session = cluster.workload.session(owner).await.ok_or(crate::Halt::Astray)?;
+    let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+    let mut session = cluster.workload.session(owner).await.ok_or(Halt::Astray)?;
     let blind = cluster.traps.stall(Point::before(Verb::List, keys::NODES).by(owner));
     let fence = async |machine| {
         let tool = Tool::start(cluster, machine);
@@ -222,12 +223,27 @@ pub async fn a_fence_is_cut_short(cluster: &Cluster) -> Step {
     let _held = cluster.traps.stall(Point::before(Verb::List, "/truncation/").by(SLEEPER));
     cluster.world.timeout(secs(1), fence(SLEEPER)).await;
     fence(CLIENTS).await;
-    let outcome = session.run(&crate::cluster::whole(&[Action::Append(list(0))])).await;
+    let outcome = session.run(&whole(&[Action::Append(list(0))])).await;
     drop(blind);
     reinstate(cluster).await;
     (outcome != Outcome::Committed)
         .then_some(())
         .ok_or_else(|| wrong("a write was acknowledged after the fence"))
+}
+
+/// Its sessions stay open, so only the owner can refuse them.
+pub async fn a_gateway_has_not_seen_the_bar(cluster: &Cluster) -> Step {
+    cluster.serves(0, 0).await;
+    let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+    let (gateway, tool) = ((owner + 1) % 3, Tool::start(cluster, SLEEPER));
+    let mut session = cluster.log_in(gateway).await.map_err(wrong)?;
+    let blind = cluster.traps.stall(Point::before(Verb::List, keys::NODES).by(gateway));
+    let _held = cluster.traps.stall(Point::before(Verb::List, "/truncation/").by(SLEEPER));
+    cluster.world.timeout(secs(2), retirement::retire(&tool.host, &tool.bucket(cluster), Timestamp::default())).await;
+    let is_answered = session.query("SELECT FROM d0.lists").await.is_ok() && cluster.owner(0) == Some(owner);
+    drop((tool, blind));
+    reinstate(cluster).await;
+    if is_answered { Err(wrong("a retired owner has answered a read of the present")) } else { Ok(()) }
 }
 
 /// Its shipper sees the promotion, and leaves the primary alone. Nor can a slip of the operator's make it a real standby.

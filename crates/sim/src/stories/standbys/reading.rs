@@ -94,6 +94,7 @@ pub async fn a_follower_sleeps_through_the_promotion(cluster: &Cluster) -> Step 
     regions.start_nodes().await;
     standby.insist("SELECT count(*) FROM shop.t").await?;
     let owner = standby.owner_of("shop").ok_or(Halt::Astray)?;
+    // It may be the one that would have to apply the last window, and the story then goes astray.
     let sleeper = (owner + 1 + cluster.dice.within(0..2)) % 3;
     let mut session = standby.log_in(sleeper).await.map_err(wrong)?;
     session.query("SELECT count(*) FROM shop.t").await.map_err(wrong)?;
