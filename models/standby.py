@@ -10,6 +10,9 @@ Each payment has one stamp, and changes both databases. feed.py shows that a *wi
   `promote` ends only when the final window is the newest.
 - Clients are served once the final window has been applied.
 
+`Reads` has a client of a node that hears of the promotion late. It looks at the mark once it has begun, and reads that moment
+unless the mark is final.
+
 `Fence` is a promotion that loses nothing. It stores a bar in the primary's bucket, lists the heartbeats, seals each log, and
 only then ships a last window. It may die anywhere, and another begins again, unless a mark says that the logs are sealed.
 A shipper that meets a final window does the same, unless the standby is a drill.
@@ -29,6 +32,7 @@ class Case(NamedTuple):
     shippers: int = 1
     followers: int = 1
     takeovers: int = 0
+    reads: int = 0
     fences: str | None = None  # Whom the standby was made to replace.
 
 
@@ -37,6 +41,7 @@ CASES = {
     "rival-followers": Case(payments=2, followers=2),
     "all-sleep": Case(payments=2, shippers=2, followers=2),
     "takeovers": Case(payments=2, followers=2, takeovers=1),
+    "reads": Case(payments=2, reads=2),
     "fence": Case(fences="primary"),
     "drill": Case(fences="nobody"),
 }
@@ -50,6 +55,8 @@ MISTAKES = {
     "apply-again": ("rival-followers", "an owner appends a change that its database has"),
     "mark-early": ("takeovers", "an owner answers before what it has appended is durable"),
     "skip-is-durable": ("takeovers", "an owner answers at once if another follower's call has appended the change"),
+    "read-the-tips": ("reads", "a client reads what each database has applied"),
+    "remember-the-mark": ("reads", "a client reads the moment that its node saw last"),
     "no-bar": ("fence", "a node can join the old primary after the listing"),
     "list-first": ("fence", "the bar is stored after the listing"),
     "window-first": ("fence", "the last window is taken before the logs are sealed"),
@@ -205,6 +212,55 @@ class Standby:
         return None
 
 
+class Reading(NamedTuple):
+    tips: tuple[int, ...] = (0, 0)
+    mark: int = 0  # One beyond the payments is the final window's.
+    has_own_write: bool = False
+    remembered: tuple[int, ...] = (0, 0)  # By each node.
+    left: int = 0
+    moment: int | None = None  # Of the transaction that is open.
+    least: int = 0  # What had been seen or acknowledged when that began.
+    seen: tuple[int, ...] = ()
+    newest: int = 0
+
+
+class Reads:
+    def __init__(self, case: Case, mistake: str | None) -> None:
+        self.payments, self.mistake, self.start = case.payments, mistake, Reading(left=case.reads)
+
+    def steps(self, state: Reading) -> Iterator[tuple[str, Reading]]:
+        for index, tip in enumerate(state.tips):
+            if tip < self.payments:
+                tips = (*state.tips[:index], tip + 1, *state.tips[index + 1 :])
+                yield f"{index} applies {tip + 1}", state._replace(tips=tips)
+        if state.mark < min(state.tips) or state.mark == self.payments:
+            yield "the mark rises", state._replace(mark=state.mark + 1)
+        if state.mark > self.payments and not state.has_own_write:
+            yield "a promoted node acknowledges a write", state._replace(has_own_write=True, newest=OWN_WRITE)
+        if state.moment is None:
+            yield from self.begin(state)
+        elif len(state.seen) < len(SHARDS):
+            tip = state.tips[len(state.seen)]
+            found = tip if self.mistake == "read-the-tips" else min(tip, state.moment)
+            yield f"the client reads {found}", state._replace(seen=(*state.seen, found))
+        else:
+            yield "its transaction ends", state._replace(moment=None, seen=(), newest=max(state.newest, *state.seen))
+
+    def begin(self, state: Reading) -> Iterator[tuple[str, Reading]]:
+        for node, remembered in enumerate(state.remembered):
+            marks = (*state.remembered[:node], state.mark, *state.remembered[node + 1 :])
+            yield f"node {node} looks at the mark", state._replace(remembered=marks)
+            moment = remembered if self.mistake == "remember-the-mark" else state.mark
+            if state.left and moment <= self.payments:
+                begun = state._replace(left=state.left - 1, moment=moment, least=state.newest)
+                yield f"a transaction begins at node {node}, as of {moment}", begun
+
+    def fault(self, state: Reading, is_last: bool) -> str | None:
+        if len(set(state.seen)) > 1:
+            return "a client sees half a payment"
+        return "a client goes back in time" if any(it < state.least for it in state.seen) else None
+
+
 STARTING, BEATING, SERVING, SEALED, BARRED = range(5)
 BAR, LIST, SEAL, SHIP = range(4)
 
@@ -274,7 +330,9 @@ class Fence:
         return "a payment was acknowledged that the standby lacks" if is_lost else None
 
 
-def model(case: Case, mistake: str | None) -> Standby | Fence:
+def model(case: Case, mistake: str | None) -> Standby | Reads | Fence:
+    if case.reads:
+        return Reads(case, mistake)
     return Fence(case, mistake) if case.fences else Standby(case, mistake)
 
 

@@ -340,6 +340,7 @@ async fn a_standby_answers_reads_with_the_primarys_rights_and_refuses_writes() -
         CREATE FUNCTION wipe() RETURNS int LANGUAGE plpgsql AS 'BEGIN DELETE FROM t; RETURN 1; END'; \
         CREATE VIEW mode AS SELECT pg_is_in_recovery()";
     insist(owner, set_up).await?;
+    insist(sql, "CREATE FOREIGN TABLE t (a text) SERVER fleet OPTIONS (databases 'm*')").await?;
     let _shipper = ship(&primary);
     until(&standby, "shipped", sql).await?;
     let env = [("BUCKETBOUND_PASSWORD".into(), "postgres".into())].into();
@@ -360,24 +361,28 @@ async fn a_standby_answers_reads_with_the_primarys_rights_and_refuses_writes() -
     let reads = [
         "SELECT a FROM t ORDER BY a",
         "SELECT count(*) FROM secrets",
-        "SELECT count(*) FROM m2.t",
-        "SELECT count(*) FROM t, m2.t AS other",
         "SELECT datname FROM pg_database ORDER BY 1",
         "SELECT rolname FROM pg_roles WHERE rolname !~ '^pg_' ORDER BY 1",
         "SELECT relname FROM pg_class WHERE relnamespace = 'public'::regnamespace ORDER BY 1",
         "BEGIN; DECLARE c CURSOR FOR SELECT a FROM t ORDER BY a; SAVEPOINT s; FETCH 1 FROM c; ROLLBACK TO s; FETCH 1 FROM c; COMMIT",
-        "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT length(pg_export_snapshot()); COMMIT",
     ];
     let at_primary = &mut log_in(&primary, 0, "clerk", "m1").await?;
     for query in reads {
+        insist(owner, query).await?;
         assert_eq!(ask(administrator, query).await, ask(owner, query).await, "{query}");
         assert_eq!(ask(clerk, query).await, ask(at_primary, query).await, "{query}");
         futures::try_join!(insist(clerk, "ROLLBACK"), insist(at_primary, "ROLLBACK"))?;
     }
     assert_eq!((&*ask(clerk, reads[0]).await, &*ask(clerk, reads[1]).await), ("clerk", "42501"));
+    let across = "SELECT count(*) FROM t; SELECT count(*) FROM m1.t LEFT JOIN m2.t AS other USING (a); \
+        SELECT current_setting('in_hot_standby')";
+    assert_eq!(ask(&mut log_in(&standby, 0, "postgres", "postgres").await?, across).await, "2,2,on");
+    let shared = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot(); SELECT count(*) FROM t; COMMIT";
+    assert!(ask(administrator, shared).await.ends_with("-1,2"));
     let modes =
         "SELECT pg_is_in_recovery(); SELECT * FROM mode; SHOW in_hot_standby; SHOW transaction_read_only";
     assert_eq!(ask(administrator, &format!("RESET ALL; {modes}")).await, "t,t,on,on");
+    let mut accepted = Vec::new();
     for write in [
         "INSERT INTO t VALUES ('x')",
         "BEGIN READ WRITE; DELETE FROM t",
@@ -385,6 +390,7 @@ async fn a_standby_answers_reads_with_the_primarys_rights_and_refuses_writes() -
         "SELECT nextval('secrets_n_seq')",
         "SELECT * FROM t FOR UPDATE",
         "SELECT pg_advisory_lock(1)",
+        "SELECT pg_try_advisory_xact_lock_shared(1)",
         "CREATE TEMPORARY TABLE u (a int)",
         "CREATE INDEX CONCURRENTLY ON t (a)",
         "CREATE DATABASE m3",
@@ -394,9 +400,12 @@ async fn a_standby_answers_reads_with_the_primarys_rights_and_refuses_writes() -
         "ALTER SYSTEM SET bucketbound.retention = '1 s'",
         "NOTIFY news",
     ] {
-        assert_eq!(ask(administrator, write).await, "25006", "{write}");
+        let answer = ask(administrator, write).await;
+        accepted.extend((answer != "25006").then_some((write, answer)));
         insist(administrator, "ROLLBACK").await?;
     }
+    assert_eq!(accepted, []);
+    insist(administrator, "DISCARD ALL").await?;
     for refused in ["LISTEN news", "SELECT pg_create_logical_replication_slot('slot', 'pgoutput')"] {
         let code = ask(administrator, refused).await;
         assert!(["0A000", "25006"].contains(&&*code), "{refused}: {code}");

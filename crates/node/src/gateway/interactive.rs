@@ -691,7 +691,7 @@ impl Interactive {
         if !statements.is_empty()
             && let Some(applied) = self.applied_moment(cancel).await?
         {
-            statements.iter_mut().for_each(|routed| super::standby::date(routed, applied));
+            statements.iter_mut().try_for_each(|routed| super::standby::date(routed, applied))?;
         }
         Ok(())
     }
