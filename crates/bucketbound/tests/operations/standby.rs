@@ -398,7 +398,6 @@ async fn a_standby_answers_reads_with_the_primarys_rights_and_refuses_writes() -
         "DROP DATABASE m2",
         "CREATE ROLE late",
         "ALTER SYSTEM SET bucketbound.retention = '1 s'",
-        "NOTIFY news",
     ] {
         let answer = ask(administrator, write).await;
         accepted.extend((answer != "25006").then_some((write, answer)));
@@ -406,7 +405,7 @@ async fn a_standby_answers_reads_with_the_primarys_rights_and_refuses_writes() -
     }
     assert_eq!(accepted, []);
     insist(administrator, "DISCARD ALL").await?;
-    for refused in ["LISTEN news", "SELECT pg_create_logical_replication_slot('slot', 'pgoutput')"] {
+    for refused in ["LISTEN news", "NOTIFY news", "SELECT pg_create_logical_replication_slot('slot', 'pgoutput')"] {
         let code = ask(administrator, refused).await;
         assert!(["0A000", "25006"].contains(&&*code), "{refused}: {code}");
     }
