@@ -162,8 +162,10 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [The front door: strangers, dismissed roles and stored limits](the-front-door.md) | current |
 | security | [TLS between nodes, with one raw key in the bucket](tls-between-nodes.md) | current |
 | operations | [A standby gets windows of deltas, and its own nodes apply them](a-standby.md) | current |
+| operations | [A standby's promotion retires its primary, and a drill's never can](fencing-a-primary.md) | current |
 | operations | [Importing from PostgreSQL](importing-from-postgres.md) | current |
 | operations | [Migrating 40,000 databases, with a ledger in each and no lock](migrating-the-fleet.md) | current |
+| operations | [A standby's clients read as of its mark, and their sessions do not know](reading-at-a-standby.md) | current |
 | operations | [Tools for being on call](tools-for-being-on-call.md) | current |
 | operations | [`verify` and `export` write nothing to the bucket](verify-and-export.md) | current |
 | operations | [Watching a cluster, and restarting it in turn](watching-and-restarting.md) | current |

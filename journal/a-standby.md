@@ -63,13 +63,13 @@ Real processes of a development build, on a machine with a load of 70 to 85 on 3
 | After 44 s without a shipper | Shipped 7 s after its start, and applied after 11 |
 | From `promote --force` to its end, and to a first write | 6.5 and 7.3 s |
 
-Nothing has been measured at 60,000 tx/s, or after ten minutes without a shipper.
+Nothing has been measured at 60,000 tx/s.
 
 ## How it meets the rest
 
 | | |
 |---|---|
-| Rights, row security, stored code, partitions | They lie in pages, and every page is compared. A standby's nodes read no roles until the promotion |
+| Rights, row security, stored code, partitions | They lie in pages, and every page is compared. Clients of a standby have those of the moment that they read |
 | Savepoints, cursors and locks | Only what has settled is shipped |
 | The past and expiry | History begins at the seed. The retention comes with each window |
 | Erasure | Drops expire. A standby may clear no page, so it purges only a database in which the primary has left none to clear. The manual says to seed again |
@@ -79,4 +79,4 @@ Nothing has been measured at 60,000 tx/s, or after ten minutes without a shipper
 | Failover | Both clusters have storms at once |
 | A rolling upgrade | `ship` refuses a source before format 14 |
 
-The model also has the fence that a promotion without loss needs. That is not built, and nor are reads at a standby.
+[Fencing the primary](fencing-a-primary.md) and [reading at a standby](reading-at-a-standby.md) came later.

@@ -341,6 +341,7 @@ async fn a_standby_answers_reads_with_the_primarys_rights_and_refuses_writes() -
         CREATE VIEW mode AS SELECT pg_is_in_recovery()";
     insist(owner, set_up).await?;
     insist(sql, "CREATE FOREIGN TABLE t (a text) SERVER fleet OPTIONS (databases 'm*')").await?;
+    insist(sql, "ALTER DATABASE m2 SET bucketbound.shared = on").await?;
     let _shipper = ship(&primary);
     until(&standby, "shipped", sql).await?;
     let env = [("BUCKETBOUND_PASSWORD".into(), "postgres".into())].into();
@@ -377,7 +378,8 @@ async fn a_standby_answers_reads_with_the_primarys_rights_and_refuses_writes() -
     let across = "SELECT count(*) FROM t; SELECT count(*) FROM m1.t LEFT JOIN m2.t AS other USING (a); \
         SELECT current_setting('in_hot_standby')";
     assert_eq!(ask(&mut log_in(&standby, 0, "postgres", "postgres").await?, across).await, "2,2,on");
-    let shared = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot(); SELECT count(*) FROM t; COMMIT";
+    let shared =
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot(); SELECT count(*) FROM t; COMMIT";
     assert!(ask(administrator, shared).await.ends_with("-1,2"));
     let modes =
         "SELECT pg_is_in_recovery(); SELECT * FROM mode; SHOW in_hot_standby; SHOW transaction_read_only";
@@ -405,7 +407,9 @@ async fn a_standby_answers_reads_with_the_primarys_rights_and_refuses_writes() -
     }
     assert_eq!(accepted, []);
     insist(administrator, "DISCARD ALL").await?;
-    for refused in ["LISTEN news", "NOTIFY news", "SELECT pg_create_logical_replication_slot('slot', 'pgoutput')"] {
+    for refused in
+        ["LISTEN news", "NOTIFY news", "SELECT pg_create_logical_replication_slot('slot', 'pgoutput')"]
+    {
         let code = ask(administrator, refused).await;
         assert!(["0A000", "25006"].contains(&&*code), "{refused}: {code}");
     }
@@ -416,6 +420,16 @@ async fn a_standby_answers_reads_with_the_primarys_rights_and_refuses_writes() -
     let (now, other) = (ask(sql, "SELECT now()").await, &mut log_in(&standby, 1, "postgres", "m1").await?);
     assert_eq!(ask(other, &format!("SET bucketbound.as_of = '{now}'; SELECT count(*) FROM t")).await, "3");
     assert_eq!(ask(other, "SET bucketbound.as_of = 'tomorrow'").await, "22023");
+    // Nothing would recall a node's copy of the shared database.
+    let (joiner, join) = (
+        &mut log_in(&standby, 0, "postgres", "postgres").await?,
+        "SELECT count(*) FROM m1.t JOIN m2.t AS other USING (a)",
+    );
+    for count in ["1", "2"] {
+        insist(sql, "INSERT INTO m2.t VALUES ('boss')").await?;
+        until(&standby, "applied", sql).await?;
+        assert_eq!(ask(joiner, join).await, count);
+    }
     assert_eq!(ask(administrator, "SELECT count(*) FROM t; COMMIT; SELECT count(*) FROM t").await, "2,3");
     assert_eq!(ask(clerk, reads[0]).await, "42501");
     insist(sql, "ALTER ROLE clerk NOLOGIN").await?;

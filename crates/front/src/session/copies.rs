@@ -79,6 +79,7 @@ impl<B: Backend> Session<'_, B> {
     async fn copy_of(&mut self, database: &Arc<str>) -> Option<SharedCopy> {
         if !self.front.paths.is_shared(database)
             || self.as_of().is_some()
+            || self.backend.is_standby()
             || self.conflicts() > MOST_CONFLICTS
             || self.block.copied.written.contains(database)
         {

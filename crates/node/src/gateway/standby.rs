@@ -16,7 +16,10 @@ use crate::{rpc::refusal::Refusal, shipping::windows::POLL_FOR_WINDOW};
 pub fn date(Routed { statement, terms, .. }: &mut Routed, applied: Timestamp) -> Result<(), Refusal> {
     // A read-only transaction may take one, but here its row would be kept nowhere, and exclude nobody.
     if statement.is_for_locks() && statement.may_write() {
-        return Err(Refusal::failed(SqlState::READ_ONLY_TRANSACTION, "cannot take an advisory lock at a standby"));
+        return Err(Refusal::failed(
+            SqlState::READ_ONLY_TRANSACTION,
+            "cannot take an advisory lock at a standby",
+        ));
     }
     terms.as_of.get_or_insert(applied.micros());
     statement.read_only = true;

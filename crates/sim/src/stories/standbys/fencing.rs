@@ -149,7 +149,8 @@ async fn seed_a_shop(cluster: &Cluster) -> Step<Regions<'_>> {
     cluster.open_shop().await?;
     let regions = Regions::seed_for(Purpose::Standby, cluster, |_| {}).await?;
     // The standby's past begins at its seed.
-    let hindsight = Hindsight { readers: cluster.dice.pick(&[0, 1]), copiers: 0, retention: Some(secs(86_400)) };
+    let hindsight =
+        Hindsight { readers: cluster.dice.pick(&[0, 1]), copiers: 0, retention: Some(secs(86_400)) };
     cluster.workload.look_back(hindsight).await.map_err(wrong)?;
     Ok(regions)
 }
@@ -239,7 +240,10 @@ pub async fn a_gateway_has_not_seen_the_bar(cluster: &Cluster) -> Step {
     let mut session = cluster.log_in(gateway).await.map_err(wrong)?;
     let blind = cluster.traps.stall(Point::before(Verb::List, keys::NODES).by(gateway));
     let _held = cluster.traps.stall(Point::before(Verb::List, "/truncation/").by(SLEEPER));
-    cluster.world.timeout(secs(2), retirement::retire(&tool.host, &tool.bucket(cluster), Timestamp::default())).await;
+    cluster
+        .world
+        .timeout(secs(2), retirement::retire(&tool.host, &tool.bucket(cluster), Timestamp::default()))
+        .await;
     let is_answered = session.query("SELECT FROM d0.lists").await.is_ok() && cluster.owner(0) == Some(owner);
     drop((tool, blind));
     reinstate(cluster).await;
