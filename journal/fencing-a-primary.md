@@ -29,6 +29,20 @@ So `ship` now writes to the source's bucket, once, which also shows at the set-u
 - A retired cluster let in a session that named a moment, and refused its owners' present. But once any role exists, such a session looks up the owners of views in the present, so it could read nothing. 21 of 80 storms showed that, and the test on real processes did not, since it had no role. Those sessions are now served as a standby's are, as of the cluster's end.
 - The old page said to raise the old primary's retention before it passed. A retired cluster takes no such change, so its retention counts back from the promotion instead.
 
+## Figures
+
+Real processes of a development build, on 32 cores with a load of 65 to 135. Month-end at 1,000 tx/s on 1,000 merchants and three nodes. The standby had two nodes, and a bucket of 90 to 150 ms. One run.
+
+| | |
+|---|---|
+| Shipped lag, in 28 readings of `status` | Median 0.8 s, worst 1.1 s. Applied: 2.1 and 3.3 s |
+| p99 of payments, in alternate spans of 20 s | 242, 235, 251 and 245 ms with `ship`, and 238, 244 and 236 without |
+| The primary's nodes, in hundredths of a core, in the same spans | 58, 44, 42 and 58 with, and 54, 29 and 55 without. That is too uneven to show 5% |
+| After ten minutes without a shipper, under the same load | Shipped in 43 s and applied in 48, which is 13 times real time |
+| `promote --fence`, under that load | 17.4 s, of which the primary served for the first 7 |
+
+In the simulator, with three databases and the same distance, it took 10.1 to 10.9 s on three seeds, and no cluster took writes for 7.1 to 8.6 s. Nothing has been measured at 60,000 tx/s.
+
 ## How it meets the rest
 
 | | |
