@@ -223,7 +223,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A claim through a join conflicted, and other claims stored wrong bills](bug-a-claim-through-a-join-conflicts.md) | open |
 | committing | [A payment was refused for 20 s beside large transactions](bug-a-payment-kept-depending-on-aborted-ones.md) | open |
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
-| committing | [An id was out of order after a takeover](bug-an-id-was-out-of-order-after-a-takeover.md) | open |
 | committing | [Locks missed rows, and waits for them failed](bug-locks-missed-rows-and-waits-failed.md) | open |
 | committing | [Refusals and delays that came with other fixes](bug-new-refusals-after-fixes.md) | open |
 | committing | [Readers that write elsewhere halve a writer's commits](bug-readers-halve-a-writers-commits.md) | open |
@@ -277,6 +276,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A slow payment gave up on a node that was rejoining](bug-a-slow-payment-gave-up-on-a-rejoining-node.md) | fixed |
 | committing | [When a paused node came back, its busiest database's backlog stalled bystanders for over a second](bug-a-stand-in-coordinated-a-busy-database.md) | fixed |
 | committing | [A whole payment across databases starved behind lockers](bug-a-whole-payment-starves-behind-lockers.md) | fixed |
+| committing | [An id was out of order after a takeover](bug-an-id-was-out-of-order-after-a-takeover.md) | fixed |
 | committing | [An upgrade failed the open transactions of workers](bug-an-upgrade-failed-open-workers.md) | fixed |
 | committing | [An answer matched no group, and its node panicked](bug-answer-matched-no-group.md) | fixed |
 | committing | [clock_timestamp() conflicted with itself](bug-clock-timestamp-conflicted-with-itself.md) | fixed |

@@ -50,4 +50,4 @@ A transaction that draws nothing takes no new lock. One that arrived whole but r
 
 Two transactions can still close a cycle that PostgreSQL would not have. Both update two rows without reading the first back, and the one that draws first then locks the second. We infer this from the code.
 
-The tests are in `sim/tests/locked_code/ledgers.rs`. The mistake is `draw-without-lock`. No storm checks the order of ids.
+The tests are in `sim/tests/locked_code/ledgers.rs`. The mistake is `draw-without-lock`. `ids_follow_balances_in_a_storm` checks the order of ids under faults.

@@ -120,6 +120,7 @@ mod long_storm {
         storm_of_shared_reads: 1_000..2_600,
         storm_of_rates: 1_000..1_800,
         storm_of_maps: 1_000..2_600,
+        ids_follow_balances_in_a_storm: 1_000..1_800,
         storm_of_lives: 1_000..1_640,
         storm_of_short_terms: 1_000..7_400,
         storm_at_the_usual_pace: 1_000..7_400,

@@ -169,7 +169,7 @@ pub enum Listing {
     Contents,
 }
 
-/// Says whether another transaction stands in the way.
+/// Asks the locks that its database has now.
 pub type IsTaken = Arc<dyn Fn(&Wanted) -> bool + Send + Sync>;
 
 #[derive(Clone, Default)]
@@ -177,6 +177,8 @@ pub struct Locking {
     pub listing: Listing,
     /// `None` if no other holds anything in this database.
     pub is_taken: Option<IsTaken>,
+    /// Whether its own transaction keeps writers from that row. Only for a step that has been given values.
+    pub is_held: Option<IsTaken>,
     /// Those that an earlier run has waited for in vain. Stored code gets their errors, and may catch them.
     pub refused: Vec<Wanted>,
     /// A replay [keeps](replay) to the rows of its first run.

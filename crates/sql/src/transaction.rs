@@ -361,7 +361,7 @@ impl<'a> Transaction<'a> {
         } else if statement.is_look_up() {
             return header::check(statement, &self.schema.catalog, &self.usable_path(statement)?);
         } else if statement.only_locks_changes() {
-            self.connection.context().locks.lock_changes();
+            self.connection.context().locks.lock_for_draw_elsewhere();
             // It tells nothing of the data, like any count but zero.
             return Ok(Answer::counted(Command::Update, 1));
         }

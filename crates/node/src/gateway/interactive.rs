@@ -234,6 +234,9 @@ impl Interactive {
     ) -> Result<Results, Refusal> {
         let index = self.touch(&shard);
         self.make_room(index, &statements)?;
+        // The session may have acted on the values of a statement that has asked it something.
+        let has_asked = statements.iter().any(|it| self.stopped.contains_key(&it.seed));
+        let mut voidings = 0..if has_asked { 0 } else { draws::MOST_VOIDINGS };
         for statement in &mut statements {
             match self.stopped.remove(&statement.seed) {
                 Some(stopped) => statement.keep_grants_of(stopped),
@@ -289,8 +292,14 @@ impl Interactive {
                         return Err(self.fail(index, refusal));
                     }
                 }
+                Err(Refusal::Short(at, shortage)) if shortage.voids() => {
+                    if voidings.next().and_then(|_| shortage.void(statements.get_mut(at..)?)).is_none() {
+                        return Err(self.fail(index, Cause::Conflict.into()));
+                    }
+                }
                 Err(Refusal::Short(_, shortage)) if shortage.draws() && self.has_changes_beside(index) => {
-                    Box::pin(self.lock_changes_beside(index, cancel)).await?
+                    let has_drawn = statements.iter().any(Statement::has_drawn);
+                    Box::pin(self.lock_changes_beside(index, has_drawn, cancel)).await?
                 }
                 Err(Refusal::Short(at, shortage)) if at < statements.len() => {
                     match Box::pin(self.reserve(index, &shortage, &mut statements, at, cancel)).await {

@@ -53,7 +53,13 @@ pub fn locking(shard: &Shard, part: &Part, goal: Goal, passing: Option<&Passing>
     });
     let refused = passing.map(|it| it.refused.clone()).unwrap_or_default();
     let has_drawn = part.earlier.iter().any(|it| it.statement.has_drawn());
-    Locking { listing, is_taken, refused, has_drawn, ..Locking::default() }
+    let has_values = part.keeps_locks(goal) && part.statements.iter().any(Statement::has_drawn);
+    let is_held = (has_values && pages::active_format() >= 14).then(|| {
+        let holder = shard.row_locks_of(part);
+        Arc::new(move |wanted: &Wanted| holder.as_ref().is_some_and(|it| it.stops_writers_of(wanted)))
+            as IsTaken
+    });
+    Locking { listing, is_taken, is_held, refused, has_drawn, ..Locking::default() }
 }
 
 /// Whether work that has been done already may have touched what another transaction has locked by now.

@@ -36,6 +36,7 @@ mod indexes;
 mod joins;
 mod keys;
 mod laggards;
+mod ledgers;
 mod lineages;
 mod listings;
 mod lives;
@@ -491,6 +492,7 @@ pub static STORIES: &[Story] = &stories![
     conversations::a_statement_is_typed_by_an_outdated_schema in trio,
     draws::a_setval_comes_before_an_error_under_a_savepoint in trio,
     draws::no_value_is_given_twice in |_| {},
+    ledgers::ids_follow_balances_in_a_storm in |_| {},
     functions::the_reply_to_a_function_that_pays_is_lost in trio,
     functions::a_procedure_that_pays_fails_and_is_dropped in trio,
     functions::procedures_pay_in_a_storm in |_| {},

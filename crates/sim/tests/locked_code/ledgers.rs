@@ -338,3 +338,59 @@ fn a_step_that_outlasts_its_owner_keeps_no_id_from_before() {
         });
     }
 }
+
+#[test]
+fn a_lock_that_was_lost_after_a_draw_is_not_made_good() {
+    for again in [format!("{ADD} RETURNING 1"), format!("{ADD}; {ENTER}")] {
+        on_three_nodes(async |cluster| {
+            two_after(cluster, ENTRIES).await;
+            let owner = cluster.owner_of("shop").unwrap();
+            let (mut first, mut second) =
+                (Client::new(cluster, owner + 1).await, Client::new(cluster, owner + 2).await);
+            assert_eq!(first.say(&format!("BEGIN; {ADD}; {ENTER}")).await, "");
+            cluster.sleep(SECOND).await;
+            cluster.kill(owner);
+            cluster.sleep(10 * SECOND).await;
+            assert_eq!(second.say(&format!("{ADD}; {ENTER}")).await, "");
+            first.say(&again).await;
+            first.say("COMMIT").await;
+            assert_eq!(second.say(LEDGER).await, "101 ", "{again}");
+        });
+    }
+}
+
+#[test]
+fn a_later_draw_does_not_vouch_for_an_earlier_one() {
+    let deposit = "INSERT INTO totals VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET cents = totals.cents + 1;
+        INSERT INTO entries SELECT cents FROM totals";
+    on_three_nodes(async |cluster| {
+        let set_up = format!("{ENTRIES}; CREATE TABLE totals (id int PRIMARY KEY, cents int)");
+        let (mut first, mut second) = two_after(cluster, &set_up).await;
+        assert_eq!(first.say(&format!("BEGIN; {deposit}")).await, "");
+        assert_eq!(second.say(deposit).await, "");
+        assert_eq!(first.say("INSERT INTO entries VALUES (9)").await, "");
+        assert_eq!([first.say("COMMIT").await, second.say(LEDGER).await], ["40001", "1 "]);
+    });
+}
+
+/// The values are reserved together, after a run that has only guessed the first.
+#[test]
+fn a_step_that_comes_to_another_row_draws_again() {
+    let body = "DECLARE own int := nextval('entries_id_seq'); BEGIN
+        UPDATE totals SET cents = cents + 1 WHERE id = (own > 1)::int;
+        INSERT INTO entries SELECT cents FROM totals WHERE id = (own > 1)::int; END";
+    let deposit = "UPDATE totals SET cents = cents + 1 WHERE id = 1;
+        INSERT INTO entries SELECT cents FROM totals WHERE id = 1";
+    on_three_nodes(async |cluster| {
+        let set_up = format!(
+            "{ENTRIES}; CREATE TABLE totals (id int PRIMARY KEY, cents int); INSERT INTO totals VALUES (0, 0), (1, 0); {}",
+            function("deposit()", "void", body)
+        );
+        let (mut first, mut second) = two_after(cluster, &set_up).await;
+        first.say("BEGIN; SELECT count(*) FROM noise").await;
+        assert_eq!(second.say(&format!("BEGIN; {deposit}")).await, "");
+        let rest = format!("{deposit}; COMMIT");
+        assert_eq!(behind(cluster, (&mut first, "SELECT deposit()"), (&mut second, &rest)).await, ["", ""]);
+        assert_eq!([first.say("COMMIT").await, second.say(LEDGER).await], ["", "1 2 3 "]);
+    });
+}

@@ -6,6 +6,10 @@
 //!
 //! A replay may change a row that its first run did not, as when another has made the row of an upsert. It has no lock on
 //! that one, so its caller must [know](Footprint::locks_before_draws).
+//!
+//! A value is in order only if those locks have been held ever since it was reserved. A step that comes to a draw without
+//! one of them [gives its values up](Notes::before_draw). A transaction that has lost its locks after a value was used
+//! [may not take them again](Footprint::has_drawn_under_locks).
 
 use std::mem;
 
@@ -13,7 +17,10 @@ use super::{
     DEFINITIONS, Footprint, IfLocked, Mode, Notes, Target, Wanted, footprint::include, list::List,
     notes::MOST_ROWS,
 };
-use crate::{Arguments, Effect, Statement, catalog::Id};
+use crate::{
+    Arguments, Effect, Statement,
+    catalog::{Id, Sequence},
+};
 
 const LOCK_CHANGES: &str = "-- lock the changed rows";
 
@@ -27,6 +34,31 @@ pub(super) struct Changes {
     pub lockings: u32,
     /// The locks that those times have called for.
     pub locked: List,
+    /// A reserved value has been used that rests on some of those.
+    are_relied_on: bool,
+    /// They were taken for a draw in another database, which has been made by the time of the next statement.
+    are_for_elsewhere: bool,
+}
+
+/// What the statement at hand has done about its draws.
+#[derive(Default)]
+pub(super) struct Drawing {
+    /// Its latest draw was given a reserved value.
+    is_granted: bool,
+    /// It has wanted a lock that its transaction does not hold yet.
+    lacks_lock: bool,
+}
+
+/// The latest value that steps have been given of one sequence.
+#[derive(Clone)]
+pub(super) struct Draw {
+    sequence: Id,
+    value: i64,
+    follows_change: bool,
+    /// Others have drawn between two of their values, of which the first followed a change.
+    has_gap: bool,
+    /// Others have drawn since.
+    is_overtaken: bool,
 }
 
 impl Changes {
@@ -35,12 +67,24 @@ impl Changes {
         self.rows.share();
         self.locked.share();
     }
+
+    fn rely_if(&mut self, has_drawn: bool) {
+        self.are_relied_on |= has_drawn && self.locked.len() > 0;
+    }
 }
 
 impl Footprint {
     /// Its ids are in order if it has held these since it drew them.
     pub fn locks_before_draws(&self) -> impl Iterator<Item = Wanted> {
         self.changes.locked.iter()
+    }
+
+    pub fn has_drawn_under_locks(&self) -> bool {
+        self.changes.are_relied_on
+    }
+
+    pub fn has_overtaken_draws(&self) -> bool {
+        self.draws.iter().any(|it| it.is_overtaken || it.has_gap)
     }
 }
 
@@ -68,17 +112,47 @@ impl Notes {
     fn lock_if_drawn(&mut self) {
         if self.has_query_drawn() {
             self.lock_changes();
+            self.footprint.changes.rely_if(self.drawing.is_granted);
+            self.footprint.locks_after_drawing |= self.drawing.is_granted && self.drawing.lacks_lock;
         }
     }
 
-    /// Before a step draws from a sequence that others use.
-    pub fn before_draw(&mut self) {
+    pub(super) fn begin_draws(&mut self) {
+        self.drawing = Drawing::default();
+        self.footprint.changes.rely_if(self.footprint.changes.are_for_elsewhere);
+    }
+
+    /// Before a step draws from a sequence that others use. Returns whether values that are reserved already may be used.
+    pub fn before_draw(&mut self) -> bool {
         if self.follows_changes() {
             self.lock_changes();
         }
+        self.drawing.is_granted = false;
+        !self.drawing.lacks_lock
     }
 
-    pub fn lock_changes(&mut self) {
+    /// A step has been given a value that was reserved for it. `last` is where the counter stands.
+    pub fn note_grant(&mut self, sequence: &Sequence, value: i64, last: i64) {
+        let Footprint { changes, draws, .. } = &mut self.footprint;
+        let earlier = draws.iter().position(|it| it.sequence == sequence.id).map(|at| draws.swap_remove(at));
+        let skips = |it: &Draw| it.follows_change && it.value.wrapping_add(sequence.increment) != value;
+        draws.push(Draw {
+            sequence: sequence.id,
+            value,
+            follows_change: changes.locked.len() > 0,
+            has_gap: earlier.is_some_and(|it| it.has_gap || skips(&it)),
+            is_overtaken: last.cmp(&value) == sequence.increment.cmp(&0),
+        });
+        changes.rely_if(true);
+        self.drawing.is_granted = true;
+    }
+
+    pub fn lock_for_draw_elsewhere(&mut self) {
+        self.lock_changes();
+        self.footprint.changes.are_for_elsewhere = true;
+    }
+
+    fn lock_changes(&mut self) {
         let changes = &mut self.footprint.changes;
         changes.lockings = changes.lockings.wrapping_add(1);
         let (rows, tables) = (mem::take(&mut changes.rows), mem::take(&mut changes.tables));
@@ -86,18 +160,24 @@ impl Notes {
         for wanted in
             rows.iter().filter(|it| !tables.contains(&it.table)).chain(tables.iter().copied().map(on_table))
         {
+            if self.footprint.is_own(wanted.table) {
+                continue;
+            }
             let locked = &mut self.footprint.changes.locked;
             locked.add(if locked.len() < MOST_ROWS { wanted } else { on_table(wanted.table) });
             if self.keeps_locks() {
                 self.want(wanted);
+                self.drawing.lacks_lock |= self.is_to_be_taken(&wanted);
             }
         }
     }
 
     /// For a block that a handler has undone. A value that it has drawn may outlive it, and so do the locks on earlier changes.
     pub(super) fn restore_changes(&mut self, before: Changes) {
-        if mem::replace(&mut self.footprint.changes, before).lockings != self.footprint.changes.lockings {
+        let undone = mem::replace(&mut self.footprint.changes, before);
+        if undone.lockings != self.footprint.changes.lockings {
             self.lock_changes();
+            self.footprint.changes.rely_if(undone.are_relied_on);
         }
     }
 }

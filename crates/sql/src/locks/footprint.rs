@@ -21,8 +21,9 @@ pub struct Footprint {
     deferred: Option<Arc<Vec<(Id, Wanted)>>>,
     pub(super) is_of_steps: bool,
     pub(super) changes: Changes,
-    /// The sequences from which others have drawn since its steps last did.
-    overtaken: Vec<Id>,
+    /// In this run, a write has used a reserved value for a row that it has yet to lock.
+    pub locks_after_drawing: bool,
+    pub(super) draws: Vec<super::draws::Draw>,
     /// Relations from here on are its own. Nobody else can see them, and others give the same ids to theirs, so they take no lock.
     pub(super) first_own_id: Option<Id>,
 }
@@ -42,16 +43,6 @@ impl Footprint {
 
     pub(super) fn is_own(&self, relation: Id) -> bool {
         relation != DEFINITIONS && self.first_own_id.is_some_and(|first| relation >= first)
-    }
-
-    /// A step has been given a value that was reserved for it.
-    pub(crate) fn note_grant(&mut self, sequence: Id, is_overtaken: bool) {
-        self.overtaken.retain(|&it| it != sequence);
-        self.overtaken.extend(is_overtaken.then_some(sequence));
-    }
-
-    pub fn has_overtaken_draws(&self) -> bool {
-        !self.overtaken.is_empty()
     }
 
     pub fn tables_of_unlisted_rows(&self) -> &[Id] {
@@ -110,7 +101,8 @@ impl Footprint {
         if self.is_of_steps && !ends_transaction {
             self.listed.share();
             self.changes.share();
-            *of_run = self.clone();
+            let locks_after_drawing = mem::take(&mut self.locks_after_drawing) || of_run.locks_after_drawing;
+            *of_run = Self { locks_after_drawing, ..self.clone() };
         } else if self.is_of_steps || of_run.is_empty() {
             *of_run = mem::take(self);
         } else {

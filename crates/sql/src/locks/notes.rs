@@ -11,7 +11,7 @@ pub(crate) use self::searches::Loop;
 use self::searches::Search;
 use super::{
     DEFINITIONS, Footprint, Guarded, IfLocked, Listing, Locking, Mode, RowName, Target, Wanted,
-    draws::Changes,
+    draws::{Changes, Drawing},
     footprint::include,
     prelude::{Lacking, Prelude},
     replay::{NO_QUERY, Names, Replay, Searched},
@@ -38,6 +38,7 @@ pub(crate) struct Notes {
     /// How many [calls](crate::advisory::Calls) the run has left to its session.
     pub calls: usize,
     lacking: Option<Lacking>,
+    pub(super) drawing: Drawing,
     own: OfStatement,
 }
 
@@ -92,6 +93,8 @@ pub(crate) struct Query {
     refused: Option<Wanted>,
     /// [`Changes::lockings`] when it began to work out its changes.
     lockings: u32,
+    /// No earlier query of its statement has inserted into this table.
+    first_inserts_into: Option<Id>,
 }
 
 /// Where a block with handlers began.
@@ -109,6 +112,7 @@ impl Notes {
             ..OfStatement::default()
         };
         self.footprint.is_of_steps |= self.own.is_step;
+        self.begin_draws();
         self.begin_plan(plan, 0, &[]);
     }
 
@@ -209,6 +213,12 @@ impl Notes {
         self.locking.is_taken.as_ref().is_some_and(|is_taken| is_taken(wanted))
     }
 
+    /// For one that has just been wanted. A replay takes none.
+    pub(super) fn is_to_be_taken(&self, wanted: &Wanted) -> bool {
+        let is_held = self.locking.is_held.as_ref().is_none_or(|is_held| is_held(wanted));
+        !is_held && !self.is_replay() && self.own.query.refused.is_none()
+    }
+
     fn note_search(&mut self, searched: Searched) {
         if self.locking.listing != Listing::Taken {
             self.own.searches.extend([searched, Searched::Query(NO_QUERY)]);
@@ -306,7 +316,11 @@ impl Notes {
         self.own.wanted.extend(is_listed.then_some(wanted));
         if is_listed && let Some(mut lacking) = self.lacking.take() {
             let is_row = matches!(wanted.target, Target::Row(_));
+            // An upsert cannot update a row that it has made itself.
+            let is_upserted =
+                wanted.is_before_draw() && self.own.query.first_inserts_into == Some(wanted.table);
             let may_be_made_up = is_row
+                && !is_upserted
                 && (wanted.table == crate::advisory::NO_TABLE
                     || self.own.inserted_into.contains(&wanted.table));
             match may_be_made_up || lacking.looks_ahead {
@@ -374,8 +388,9 @@ impl Notes {
     }
 
     pub fn note_insert(&mut self, locked_as: Id) {
-        if self.own.is_step {
-            include(&mut self.own.inserted_into, locked_as);
+        if self.own.is_step && !self.own.inserted_into.contains(&locked_as) {
+            self.own.inserted_into.push(locked_as);
+            self.own.query.first_inserts_into = Some(locked_as);
         }
     }
 

@@ -48,6 +48,8 @@ pub(super) enum Want {
     Readings(Untold),
     /// Any of the others, if these rights still stand. From format 13 on.
     Provided(Box<Want>, Uses),
+    /// To give up so many of each of its grants, which were reserved before a lock that they must follow. From format 14 on.
+    Void(Vec<u32>),
 }
 
 impl Shortage {
@@ -69,6 +71,27 @@ impl Shortage {
         matches!(self.want(), Want::Values)
     }
 
+    pub fn voids(&self) -> bool {
+        matches!(self.want(), Want::Void(_))
+    }
+
+    /// Takes the unused values from the statement that stopped, and all from those after it. `None` if a `setval` follows them.
+    pub fn void(&self, statements: &mut [Statement]) -> Option<()> {
+        let Want::Void(unused) = self.want() else { return None };
+        let mut unused = unused.iter();
+        for grants in statements.iter_mut().filter_map(|statement| statement.grants.as_mut()) {
+            for grant in &mut grants.given {
+                let unused = unused.next().copied().unwrap_or(grant.left);
+                match grant.given {
+                    Given::Settings if unused > 0 => return None,
+                    Given::Values { .. } => grant.left = grant.left.checked_sub(unused)?,
+                    Given::Settings | Given::Position { .. } => {}
+                }
+            }
+        }
+        Some(())
+    }
+
     /// Whether what it is given may depend on the reservation for `other`.
     pub fn depends_on(&self, other: &Self) -> bool {
         self.life == other.life || self.untold().is_some_and(|untold| untold.contains_key(&other.life))
@@ -86,6 +109,7 @@ impl Shortage {
             Want::Values => reserve(self.calls.iter().copied().map(i64::from).sum()),
             Want::Position(_) => reserve(0),
             Want::Provided(..) => unreachable!("it wraps only the others"),
+            Want::Void(_) => unreachable!("it needs no reservation"),
             Want::Readings(ref untold) => readings::query(untold),
             Want::Setting((last, called)) => {
                 call("SELECT WHERE bucketbound_set($1, $2, $3)", &[life, last, called.into()])
@@ -109,7 +133,7 @@ impl Shortage {
                 Some((next.wrapping_add(increment.wrapping_mul(count.wrapping_sub(1))), true))
             }
             Want::Setting(position) => Some(position),
-            Want::Position(_) | Want::Readings(_) | Want::Provided(..) => None,
+            Want::Position(_) | Want::Readings(_) | Want::Provided(..) | Want::Void(_) => None,
         }
     }
 
@@ -212,6 +236,12 @@ impl Grants {
         self.given.iter_mut().filter(move |grant| (grant.sequence, grant.life) == wanted)
     }
 
+    /// What is left of each grant, if any is left for this counter.
+    pub(super) fn unused_of(&mut self, counter: &Counter) -> Option<Vec<u32>> {
+        let is_any = self.of(counter).any(|grant| grant.left > 0);
+        is_any.then(|| self.given.iter().map(|grant| grant.left).collect())
+    }
+
     pub(super) fn draw(&mut self, counter: &Counter) -> Option<i64> {
         let grant = self.of(counter).find(|grant| grant.left > 0)?;
         let Given::Values { next, increment } = &mut grant.given else { return None };
@@ -287,7 +317,11 @@ impl Lack {
             return granted;
         };
         let is_same = shortage.sequence == counter.sequence;
-        if is_same && discriminant(&shortage.want) == discriminant(&want) && !self.is_complete {
+        if is_same
+            && !shortage.voids()
+            && discriminant(&shortage.want) == discriminant(&want)
+            && !self.is_complete
+        {
             let calls = shortage.calls.last_mut().expect("each statement has a count");
             (*calls, shortage.want) = (calls.saturating_add(1), want);
         } else {

@@ -345,10 +345,12 @@ fn draw(context: &mut Context, id: Id) -> Result<i64> {
     let (counter, era) = (*counters.get(sequence.id), counters.era);
     let has_run_out = counters.lack.has_run_out(&counter);
     if let Some(grants) = counters.grants_for(&counter) {
-        context.locks.before_draw();
-        if let Some(value) = grants.draw(&counter).filter(|_| !has_run_out) {
-            let is_overtaken = counter.last.cmp(&value) == sequence.increment.cmp(&0);
-            context.locks.footprint.note_grant(id, is_overtaken);
+        let is_in_order = context.locks.before_draw();
+        let too_early = if is_in_order { None } else { grants.unused_of(&counter).map(Want::Void) };
+        if too_early.is_none()
+            && let Some(value) = grants.draw(&counter).filter(|_| !has_run_out)
+        {
+            context.locks.note_grant(sequence, value, counter.last);
             counters.lack.note_granted(&counter, (value, true));
             if counter.ceiling.is_some_and(|ceiling| ceiling.era != era) && value > counter.last {
                 counters.outrun.insert(id);
@@ -357,7 +359,7 @@ fn draw(context: &mut Context, id: Id) -> Result<i64> {
         }
         counters.lack.heed_locks(&counter, &mut context.locks);
         // The values that are made up from here on must not collide with those that were granted.
-        if let Some((last, called)) = counters.lack.note(&counter, Want::Values) {
+        if let Some((last, called)) = counters.lack.note(&counter, too_early.unwrap_or(Want::Values)) {
             counters.get(sequence.id).set(last, called, era);
         }
     }

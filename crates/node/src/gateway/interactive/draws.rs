@@ -7,6 +7,9 @@ use sql::Statement;
 use super::Interactive;
 use crate::rpc::{message::Notice, refusal::Refusal};
 
+/// A step gives up its values each time that it has lost its locks, or has come to another row than they were reserved for.
+pub(super) const MOST_VOIDINGS: usize = 64;
+
 impl Interactive {
     pub(super) fn has_changes_beside(&self, index: usize) -> bool {
         let mut others = self.touched.iter().enumerate().filter(|(at, _)| *at != index);
@@ -14,9 +17,15 @@ impl Interactive {
     }
 
     /// For a step that has stopped for values, and is then to run again.
-    pub(super) async fn lock_changes_beside(&mut self, index: usize, cancel: &Cancel) -> Result<(), Refusal> {
-        // Locks are taken in the client's order, so that step gives up its own until it runs again.
-        if self.touched[..index].iter().any(|touched| touched.steps.unlocked_write().is_some()) {
+    pub(super) async fn lock_changes_beside(
+        &mut self,
+        index: usize,
+        has_drawn: bool,
+        cancel: &Cancel,
+    ) -> Result<(), Refusal> {
+        // Locks are taken in the client's order, so that step gives up its own until it runs again, unless its values rest on them.
+        if !has_drawn && self.touched[..index].iter().any(|touched| touched.steps.unlocked_write().is_some())
+        {
             let touched = &self.touched[index];
             let (pin, shard, step) = (touched.pin, touched.shard.clone(), touched.steps.all.len());
             self.tell_owner(

@@ -61,6 +61,15 @@ impl Overlays {
         may_wait: bool,
         checks_all: bool,
     ) -> Result<Taken, Refusal> {
+        // It has used a value for a row whose lock it had taken at another owner, or has lost since.
+        let is_resumed = pin.locks.as_ref().is_some_and(|it| it.is_interrupted.load(SeqCst));
+        if ran.footprint.locks_after_drawing && !is_resumed {
+            return Err(Cause::Conflict.into());
+        }
+        // With the lock, its next run would take those values for good ones.
+        if ran.short.as_ref().is_some_and(|it| it.shortage.voids()) {
+            return Ok(Taken::All);
+        }
         let (by, step, answers) =
             (claimant(part, Goal::Pin), part.course.steps, &Vec::from_iter(ran.effects()));
         let mut all = Vec::from_iter(
@@ -75,6 +84,10 @@ impl Overlays {
         }
         let locks = shard.row_locks.get_or_init(Arc::default);
         let holder = locks.enter(by.transaction);
+        // With a lock again, it would seem at COMMIT that nobody could have come between its changes and its draws.
+        if holder.count() == 0 && ran.footprint.has_drawn_under_locks() {
+            return Err(Cause::Conflict.into());
+        }
         holder.has_lost_locks.fetch_or(holder.count() == 0 && has_locked_before(part, pin, ran), SeqCst);
         let holder = &**pin.locks.insert(holder);
         // A change that is read back has the mode of a plain lock, which does not wait for a row that lingers.
