@@ -47,6 +47,27 @@ Those 86 have no large part. With the library code that each calls, the session'
 
 Instructions are from `crates/sql/examples/instructions`. The moves are still only a guess that the encoder checks, so no stored byte has a new meaning.
 
+Patches are as short as they were. For 34,000 pages that SQLite changed, with integer and random keys, wide rows and merged writes, they grew by 0.13% at most.
+
+**The compiler's profile is recorded again,** at 47c58b9d, and now with a run on one busy database. The old one overlapped it by only 66%. We have **not measured** what that gains: `quick` builds do not use it.
+
+## Measurements
+
+`quick` builds of e9725892, and of that with only these three changes, ran in turn on a 32-core EPYC. Every answer was right. The host withheld processors in the second and third pairs, and in the second far more from the earlier build.
+
+| | Before | After | Gain in each pair |
+|---|---|---|---|
+| One database, thousand tx/s: `bench --nodes 3 --node-flags=--threads=4 --merchants 1 --mix 55/45/0 --connections 6000 --warm-up 2s --duration 6s` | 31.9, 21.8, 24.2 | 35.0, 27.9, 27.5 | 1.10, 1.28, 1.14 |
+| One database under a merchant's role, thousand tx/s: `--mix 0/100/0 --style pipeline --begin --connections 2400 --duration 5s`, on three nodes of eight threads | 8.4, 8.6, 9.5 | 14.3, 12.3, 12.1 | 1.71, 1.42, 1.27 |
+| There, the p99 in ms | 2,658, 367, 374 | 1,830, 314, **5,059** | |
+| µs at saturation: `bench --nodes 8 --connections 18000 --warm-up 3s --duration 10s` | 180, 177, 188 | 167, 171, 185 | 1.08, 1.04, 1.02 |
+| `--nodes 8 --rate 60000,200000 --duration 8s --warm-up 3s --patience 2s`: payments' p99 at 60,000, in ms | 161, 230, 161 | 161, 164, **181** | |
+| There, µs | 253, 235, 235 | 253, **254, 253** | |
+| Thousands committed of 200,000 | 141, 74, 126 | 144, 146, **119** | |
+
+So one database gains a tenth or more, and a merchant's own role a quarter or more. The gain at saturation is about as large as the profile foretold, and no larger than the noise. At 60,000 tx/s none shows.
+In the one quiet pair the p99 there was the same. We have not traced the seconds in the role's p99, which both builds had.
+
 ## What was not built
 
 | | At most | Why not |
@@ -72,11 +93,11 @@ The patches meet [what they did](patches-that-move-cells.md), and merges [what t
 ## Wrong guesses
 
 - That the engine was a third of the time because of its own code. Two fifths of that third are ours, and the rest is SQLite and pages.
-- That one role could stand for a thousand merchants in a benchmark. It shares one limit on transactions under way and one debt, and committed 1,300 tx/s.
+- That one role could stand for a thousand merchants in a benchmark. They then share one limit on transactions under way and one debt, and it committed 1,300 tx/s.
 
 ## What is left
 
-- **The goals of 115 µs, 200,000 tx/s and 400 µs for an interactive transaction are missed.** Nothing that is left is worth more than 4% by itself. The gap to the prototype needs a path with fewer duties, and not a quicker one with the same.
-- A brief turn is charged by the clock. On a starved machine a merchant's sessions seem to fall into debt for time in which they did not run, and then leave the plain path. Most of that role's requests had left it. We have not proved the cause.
+- **The goals of 115 µs, 200,000 tx/s and 400 µs for an interactive transaction are missed,** and no release build has been timed on one database. Nothing that is left is worth more than 4% by itself. The gap to the prototype needs a path with fewer duties, and not a quicker one with the same.
+- A brief turn is charged by the clock. On a starved machine a merchant's sessions seem to fall into debt for time in which they did not run, and then leave the plain path. Most requests of the role for a thousand merchants had left it. We have not proved the cause.
 - A plain statement's limits and privileges are looked up by name for each statement, which is 1% under a merchant's role.
 - A page's checksum takes 14,000 of an invoice's instructions, with SSE2. A library that chooses its instructions at run time would halve that.
