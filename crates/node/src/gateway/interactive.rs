@@ -18,6 +18,7 @@ mod following;
 mod listing;
 mod moving;
 mod provisional;
+mod standby;
 mod steps;
 mod windows;
 
@@ -686,23 +687,6 @@ impl Interactive {
         for touched in std::mem::take(&mut self.touched) {
             self.unpin(&touched, touched.steps.may_hold_locks().then_some(self.token));
         }
-    }
-
-    /// `None` at a primary.
-    async fn applied_moment(&mut self, cancel: &Cancel) -> Result<Option<Timestamp>, Refusal> {
-        if self.applied.is_none() && self.client.is_at_standby() {
-            self.applied = Box::pin(self.client.applied_moment(cancel)).await?;
-        }
-        Ok(self.applied)
-    }
-
-    async fn date(&mut self, statements: &mut [Routed], cancel: &Cancel) -> Result<(), Refusal> {
-        if !statements.is_empty()
-            && let Some(applied) = self.applied_moment(cancel).await?
-        {
-            statements.iter_mut().try_for_each(|routed| super::standby::date(routed, applied))?;
-        }
-        Ok(())
     }
 
     fn unpin(&self, touched: &Touched, ended: Option<Token>) {

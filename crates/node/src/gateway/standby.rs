@@ -5,26 +5,12 @@
 //!
 //! A client that a [retired](protocol::retirement) cluster has let in is served likewise, as of that cluster's end.
 
-use front::{Cancel, Routed};
+use front::Cancel;
 use protocol::Timestamp;
 use values::{SqlError, SqlState, Zone};
 
 use super::client::{Client, why_canceled};
 use crate::{rpc::refusal::Refusal, shipping::windows::POLL_FOR_WINDOW};
-
-/// A statement that names a moment keeps it.
-pub fn date(Routed { statement, terms, .. }: &mut Routed, applied: Timestamp) -> Result<(), Refusal> {
-    // A read-only transaction may take one, but here its row would be kept nowhere, and exclude nobody.
-    if statement.is_for_locks() && statement.may_write() {
-        return Err(Refusal::failed(
-            SqlState::READ_ONLY_TRANSACTION,
-            "cannot take an advisory lock at a standby",
-        ));
-    }
-    terms.as_of.get_or_insert(applied.micros());
-    statement.read_only = true;
-    Ok(())
-}
 
 impl Client {
     /// A session that began at a standby stays there, and ends with the promotion.
