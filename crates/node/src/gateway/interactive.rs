@@ -42,6 +42,8 @@ use crate::rpc::{
     refusal::{Cause, Refusal},
 };
 
+/// A step gives up its values each time that it has lost its locks, or has come to another row than they were reserved for.
+const MOST_VOIDINGS: usize = 64;
 /// For a step that has no statements, and only readies the overlay.
 const UNSEEN: Reveal = Reveal { early: Early::Counts, when_settled: false };
 
@@ -237,7 +239,7 @@ impl Interactive {
         self.make_room(index, &statements)?;
         // The session may have acted on the values of a statement that has asked it something.
         let has_asked = statements.iter().any(|it| self.stopped.contains_key(&it.seed));
-        let mut voidings = 0..if has_asked { 0 } else { draws::MOST_VOIDINGS };
+        let mut voidings = 0..if has_asked { 0 } else { MOST_VOIDINGS };
         for statement in &mut statements {
             match self.stopped.remove(&statement.seed) {
                 Some(stopped) => statement.keep_grants_of(stopped),

@@ -15,10 +15,10 @@ use std::{
 };
 
 use front::{Cancel, Reads, Terms};
-use host::Host;
+use host::{Host, Instant};
 use pages::Image;
 use parking_lot::Mutex;
-use protocol::{Cut, Log};
+use protocol::{Cut, Gate, Log};
 use sql::{Drawn, Statement, locks::Wanted, schema_fingerprint};
 
 use self::{arrival::Arrival, locks::Taken};
@@ -43,6 +43,14 @@ use crate::{
 /// A step runs again only if another transaction has got in between its run and its locks.
 const MOST_RUNS: usize = 256;
 
+/// When this incarnation last knew that it had not been replaced. One serves all its provisional steps.
+#[derive(Default)]
+struct Confirmations {
+    latest: Option<Instant>,
+    /// With when it was asked for.
+    next: Option<(Instant, Gate)>,
+}
+
 /// Runs the steps of interactive transactions on their pins.
 pub struct Overlays {
     shared: Arc<Shared>,
@@ -54,7 +62,7 @@ pub struct Overlays {
     runner: Arc<Runner>,
     joint_snapshots: Arc<JointSnapshots>,
     copies: Arc<Copies>,
-    confirmations: Mutex<provisional::Confirmations>,
+    confirmations: Mutex<Confirmations>,
 }
 
 impl Overlays {
@@ -219,7 +227,7 @@ impl Overlays {
             locks = pin.locks;
         };
         let _in_use = self.copies.check(part, pin.base.deferred().is_some())?;
-        if is_provisional && ran.short.is_none() && provisional::needs_proof(&ran) {
+        if is_provisional && ran.short.is_none() && Self::needs_proof(&ran) {
             pin.locks.iter().for_each(|holder| holder.is_interrupted.store(true, SeqCst));
             return Ok(Reply::Withheld);
         }

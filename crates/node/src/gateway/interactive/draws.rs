@@ -7,9 +7,6 @@ use sql::Statement;
 use super::Interactive;
 use crate::rpc::{message::Notice, refusal::Refusal};
 
-/// A step gives up its values each time that it has lost its locks, or has come to another row than they were reserved for.
-pub(super) const MOST_VOIDINGS: usize = 64;
-
 impl Interactive {
     pub(super) fn has_changes_beside(&self, index: usize) -> bool {
         let mut others = self.touched.iter().enumerate().filter(|(at, _)| *at != index);

@@ -2,10 +2,10 @@
 
 use front::Reads;
 use host::Instant;
-use protocol::{Gate, Ticket};
+use protocol::Ticket;
 use sql::{Engine, schema_fingerprint};
 
-use super::{Overlays, rights};
+use super::{Confirmations, Overlays, rights};
 use crate::{
     proof::Proof,
     rpc::{
@@ -20,22 +20,14 @@ use crate::{
     },
 };
 
-/// When this incarnation last knew that it had not been replaced. One serves all its provisional steps.
-#[derive(Default)]
-pub(super) struct Confirmations {
-    latest: Option<Instant>,
-    /// With when it was asked for.
-    next: Option<(Instant, Gate)>,
-}
-
-/// An application takes a duplicate key to mean "already paid", and a worker starts on the job that its search has found. Later
-/// windows must come from the same version as the first, even at another owner.
-pub(super) fn needs_proof(ran: &Ran) -> bool {
-    ran.results.error.is_some()
-        || ran.effects().any(|answer| answer.has_searched() || answer.window.is_some())
-}
-
 impl Overlays {
+    /// An application takes a duplicate key to mean "already paid", and a worker starts on the job that its search has found. Later
+    /// windows must come from the same version as the first, even at another owner.
+    pub(super) fn needs_proof(ran: &Ran) -> bool {
+        ran.results.error.is_some()
+            || ran.effects().any(|answer| answer.has_searched() || answer.window.is_some())
+    }
+
     /// Whether the pin's definitions and rights are sure to hold. A role must see no row by a grant that is then aborted, or
     /// by a row that a policy goes by. Nor may it go on reading at an owner whose successor has revoked its rights.
     pub(super) async fn has_proven_rights(
