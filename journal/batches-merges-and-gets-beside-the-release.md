@@ -28,4 +28,4 @@ The later build's compiler profile was recorded before these changes. The host w
 
 **The processor time at saturation fell by about 4%, where we aim at a third.** Merging gains less on one database than [its own runs](merging-queued-writes.md) showed, whose baseline was overloaded.
 
-On S3's latency, reads by GET cost writes and payments some of their p99, and we have not traced why. With `--merchants 1000 --warm-up 60s` payments were no slower, but the bill was 13% higher.
+On S3's latency, writes and payments have a higher p99, and we have not traced why. [Reads by GET are not the cause.](confirming-reads-by-get.md#figures) With `--merchants 1000 --warm-up 60s` payments were no slower, but the bill was 13% higher.

@@ -53,6 +53,17 @@ The commit "Confirm reads by two GETs of a fence" has two copies, and the next o
 
 **At 20-80 ms a busy log gets no checks.** With them, reads at 200 tx/s went from 89 and 141 ms to 69 and 109, and the bill from $878 to $948. The goal of $900 came first.
 
+**Checks do not slow payments.** [Beside 0.2.0](batches-merges-and-gets-beside-the-release.md), payments' p99 at 200 tx/s on `s3` had risen from about 320 to 350 ms, and we blamed them. So one build ran with checks and without:
+
+| Payments' p50 and p99 | With | Without |
+|---|---|---|
+| `sim forecast --owners 3 --seconds 90`, three seeds | 213 to 216; 291 to 305 | 215 to 218; 294 to 298 |
+| The same with one owner | 202 to 205; 277 to 288 | 204; 276 to 301 |
+| `bench --nodes 3 --duration 120s`, a dev build, both at once on a busy machine | 237; 346 | 236; 338 |
+
+Writes' p99 in that run was 212 ms either way. We had guessed that fewer reads in the log meant fewer positions to carry a slow batch. But the log stores as many objects as before, and a position sent only to carry one that was late gained nothing.
+The rise is therefore from another change, and is not traced. It showed with 40,000 merchants just after their load, and not with 1,000 after a minute, so look first at `wait_seconds` for pages while the load's snapshots are written.
+
 ## What went wrong
 
 - We expected three copies to be far quicker for the same money. Under load they gain about 1 ms, since later checks already cut the tail of two. They pay only for lone reads.

@@ -32,6 +32,9 @@ Three nodes on the simulator's clock, with a bucket of 20-80 ms and clients that
 
 **The first goal is missed, and the row is no longer why.** Each client waits about 130 ms for its own COMMIT, which is two writes in a row, so eight cannot make more than about 60 a second.
 
+On `dev` with three nodes and eight psycopg clients, each setting ran for 8 s, three times in turn. It was a dev build on a machine with three times as much work as cores, which keeps each transaction open for longer.
+The pair made 5.6 to 5.9 commits a second by default, and **47 to 50** with provisional answers. Of the tries that count and insert, 91% were refused by default, and **49 to 53%** with them, at 58 to 63 commits a second. The balances and the numbers were right.
+
 What each change gave the clients that count, on one seed:
 
 | | Commits a second | Refused |
@@ -45,6 +48,7 @@ Hurrying did nothing for the payments. It costs PUTs only where provisional sess
 ## What went wrong
 
 - The first build withheld every call of stored code, and `RETURNING` on a partitioned table. Their answers list a search that found nothing to search. Only a test that times each kind of statement showed it, since a wait is never wrong.
+- Five mistakes were not caught at first. One story's ROLLBACK undid the SET that had come with its BEGIN, so it tested the default. And an error that was meant to be the session's own went to an owner.
 - We expected conflicts to be rare once a transaction is open for 3 ms. But clients that one batch has answered begin again together, and all but one fail.
 
 ## What it meets
@@ -66,4 +70,5 @@ Hurrying did nothing for the payments. It costs PUTs only where provisional sess
 
 - A handover fails a provisional transaction that it would not fail by default. A new pin could be taken at the tip, if every step were compared there before anything could prove it.
 - A view that hides rows by `current_user` is not treated as row security is. It can show a role a row that a failed COMMIT had meant to give it.
+- `bench --interactive --answers provisional` has not been run at 30,000 tx/s.
 - `chaos` and the audit in Python have no provisional sessions.

@@ -136,6 +136,7 @@ fn only_what_must_be_proven_waits() {
         for (request, answer) in [
             ("SELECT 1 / cents FROM balance", "22012"),
             ("no such statement", "42601"),
+            ("SET bucketbound.answers = eventual", "22023"),
             ("SELECT cents FROM balance FOR UPDATE SKIP LOCKED", "0"),
             ("SELECT setval('invoices_id_seq', 7)", "7"),
             ("SELECT s.cents FROM shop.balance s, mill.balance", "0"),

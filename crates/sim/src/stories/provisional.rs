@@ -10,15 +10,15 @@ use crate::{Cluster, Halt, Point, Verb, aborts::storm_of_aborts, millis, secs, s
 const CREATE: &str = "CREATE ROLE clerk; CREATE DATABASE a; CREATE DATABASE b; GRANT CONNECT ON DATABASE a TO clerk; \
     CREATE TABLE a.t (n int PRIMARY KEY); INSERT INTO a.t VALUES (1); CREATE TABLE b.t AS SELECT 1 AS n; CREATE SEQUENCE a.s";
 const WRITE: &str = "UPDATE a.t SET n = 2";
-/// Each way to end a transaction. In the last two an error comes first.
+/// Each way to end a transaction. In the last two, an error of the session's own comes first.
 const ENDINGS: [&[&str]; 7] = [
     &["COMMIT"],
     &["ROLLBACK"],
     &["SELECT 1 FROM a.t; COMMIT"],
     &["INSERT INTO a.t VALUES (9)", "COMMIT"],
     &["INSERT INTO a.t VALUES (9)", "ROLLBACK"],
-    &["no such statement", "ROLLBACK"],
-    &["SAVEPOINT s", "no such statement", "COMMIT"],
+    &["SET bucketbound.answers = eventual", "ROLLBACK"],
+    &["SAVEPOINT s", "SET bucketbound.answers = eventual", "COMMIT"],
 ];
 
 struct Reader(Connection<Box<dyn Stream>>);
@@ -26,7 +26,10 @@ struct Reader(Connection<Box<dyn Stream>>);
 impl Reader {
     async fn begin(cluster: &Cluster, node: usize) -> Step<Self> {
         let mut connection = cluster.log_in(node).await.map_err(|_| Halt::Astray)?;
-        connection.query("SET bucketbound.answers = provisional; BEGIN").await.map_err(|_| Halt::Astray)?;
+        // Sent together, a ROLLBACK would undo the setting too.
+        for request in ["SET bucketbound.answers = provisional", "BEGIN"] {
+            connection.query(request).await.map_err(|_| Halt::Astray)?;
+        }
         Ok(Self(connection))
     }
 
