@@ -11,6 +11,7 @@ mod cancel;
 mod copy;
 mod feed;
 mod form;
+mod guesses;
 mod leftovers;
 mod limits;
 mod link;

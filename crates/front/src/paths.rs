@@ -27,6 +27,7 @@ pub struct Paths {
     has_suspects: std::sync::atomic::AtomicBool,
     /// The databases that were shared when they were last looked up.
     shared: RwLock<Set<Arc<str>>>,
+    pub guesses: crate::guesses::Guesses,
     pub parts: Arc<sql::across::KnownParts>,
 }
 
@@ -51,6 +52,10 @@ impl Paths {
 
     pub fn is_shared(&self, database: &str) -> bool {
         self.shared.read().contains(database)
+    }
+
+    pub fn has_shared(&self) -> bool {
+        !self.shared.read().is_empty()
     }
 
     pub fn note_shared(&self, database: &Arc<str>, is_shared: bool) {

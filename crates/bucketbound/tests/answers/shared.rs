@@ -210,3 +210,34 @@ async fn a_shared_database_is_small_and_has_its_own_past() -> Result<()> {
     ];
     check(&mut one, &steps).await
 }
+
+/// A node comes to guess a merchant's tables from the others'.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_merchant_whose_tables_differ_gets_its_own_answers() -> Result<()> {
+    let (_servers, mut one, _) = begin().await?;
+    one.run(
+        "CREATE SCHEMA wider; CREATE TABLE wider.invoices AS SELECT 1 AS id, 1.5 AS cents, 'USD' AS currency, 0 AS secret;
+         CREATE SCHEMA hiding; CREATE TABLE hiding.invoices AS SELECT 1 AS id, 7 AS cents, 'USD' AS currency;
+         CREATE TABLE hiding.rates AS SELECT 'USD' AS currency, 10 AS rate; CREATE SCHEMA blank;
+         CREATE SCHEMA narrower; CREATE TABLE narrower.invoices (id int)",
+    )
+    .await?;
+    let (join, alone) = (PRICE.replace("m1.", "").replace("reference.", ""), "SELECT max(rate) FROM rates");
+    let write = "UPDATE invoices i SET cents = cents * 1 FROM rates r WHERE r.currency = i.currency AND secret = 8 RETURNING rate";
+    let cases = [
+        ("wider", &*join, "200", "3.0"),
+        ("hiding", &join, "200", "70"),
+        ("blank", &join, "200", "42P01"),
+        ("absent", &join, "200", "42P01"),
+        ("narrower", &join, "200", "42703"),
+        ("hiding", alone, "2", "10"),
+        ("absent", alone, "2", "2"),
+        ("wider", write, "2", "42702"),
+    ];
+    for (merchant, sql, usual, own) in cases {
+        let of = |merchant| format!("SET search_path = {merchant}, reference; {sql}");
+        check(&mut one, &[(&*of("m1"), usual); 12]).await?;
+        check(&mut one, &[(&of(merchant), own), (&of("m1"), usual)]).await?;
+    }
+    Ok(())
+}

@@ -10,14 +10,14 @@ use bytes::Bytes;
 use futures::FutureExt;
 use sql::{
     Column, Description, Format, Formats, Leads, Naming, PUBLIC, Piece, Statement,
-    across::{Excerpt, MAX_BROUGHT_BYTES, Part, Place, Split, Spread},
+    across::{Excerpt, Header, LookUp, MAX_BROUGHT_BYTES, Part, Place, Split, Spread},
     asking::{Wants, hash},
     scan::Query,
 };
 use values::{Phase, Result, SqlError, fail};
 
 use super::{Session, TEXT, copies::Copies, pending::Reply};
-use crate::{Backend, Routed, Transaction, settings::Settings};
+use crate::{Backend, Routed, Transaction, guesses::Asked, settings::Settings};
 
 /// What the look-ups have shown.
 struct Found {
@@ -27,6 +27,21 @@ struct Found {
     checks: Vec<(Routed, bool)>,
     /// Those that have answered look-ups.
     copies: Copies,
+}
+
+impl Found {
+    /// Whether all that it brings, or else all that it reads, is in copies.
+    fn needs_only_copies(&self) -> bool {
+        let Some(Ok(split)) = &self.split else { return false };
+        let mut databases = split.brings_from().peekable();
+        match databases.peek() {
+            Some(_) => databases.all(|it| self.copies.of(it).is_some()),
+            None => self
+                .checks
+                .iter()
+                .all(|(check, has_any)| !has_any || self.copies.of(&check.database).is_some()),
+        }
+    }
 }
 
 impl<B: Backend> Session<'_, B> {
@@ -103,6 +118,26 @@ impl<B: Backend> Session<'_, B> {
 
     /// With `is_checked`, the caller will run the checks, so the answers need not wait for the bucket.
     async fn find_tables(&mut self, query: &Query, whole: &Statement, is_checked: bool) -> Result<Found> {
+        let paths = &self.front.paths;
+        if is_checked && paths.has_shared() && self.may_run_on_a_guess() && !whole.sets_sequence() {
+            let mut guessed = Vec::new();
+            let found = self.look_tables_up(query, whole, true, Some(&mut guessed)).await;
+            if guessed.is_empty() || found.as_ref().is_ok_and(Found::needs_only_copies) {
+                return found;
+            }
+            guessed.iter().for_each(|asked| paths.guesses.doubt(asked));
+        }
+        self.look_tables_up(query, whole, is_checked, None).await
+    }
+
+    /// With `guessed`, it may go by [guesses](crate::guesses), and lists them there.
+    async fn look_tables_up(
+        &mut self,
+        query: &Query,
+        whole: &Statement,
+        is_checked: bool,
+        mut guessed: Option<&mut Vec<Asked>>,
+    ) -> Result<Found> {
         let (own, arguments, place) = (query.clone(), whole.arguments.iter().count(), self.place());
         let (mut spread, mut checks) =
             (self.work_out(move || Spread::new(&own, arguments, place.clone())).await?, Vec::new());
@@ -124,13 +159,10 @@ impl<B: Backend> Session<'_, B> {
                 true => self.look_up_in_copy(&routed, &mut copies).await?,
                 false => None,
             };
-            let Description { headers, is_shared, .. } = match copied {
-                Some(described) => described,
-                None => self.describe_soon(routed.clone(), is_checked).await?,
+            let (headers, is_shared) = match copied {
+                Some(described) => (described.headers, true),
+                None => self.ask_or_guess(&routed, &asked, is_checked, guessed.as_deref_mut()).await?,
             };
-            if self.as_of().is_none() {
-                self.front.paths.note_shared(&routed.database, is_shared);
-            }
             if headers.len() != asked.names.len() {
                 fail!(INTERNAL, "a database's owner left a look-up unanswered");
             }
@@ -147,7 +179,8 @@ impl<B: Backend> Session<'_, B> {
         if !self.is_spread(query) {
             let (template, database) = (hash(&query.template), self.first_database(query).clone());
             let stays = spread.is_all_in(&database) && !spread.has_fleet_table();
-            if !spread.lacks_table() {
+            let is_guess = guessed.is_some_and(|it| !it.is_empty());
+            if !(spread.lacks_table() || stays && is_guess) {
                 self.front.paths.note(&database, template, stays);
             }
             // If that is no news, only its database can say what is wrong.
@@ -161,6 +194,33 @@ impl<B: Backend> Session<'_, B> {
         }
         let split = self.work_out(move || spread.split()).await.map_err(|it| it.in_phase(Phase::Parse));
         Ok(Found { split: Some(split), checks, copies })
+    }
+
+    /// The headers, and whether their database is shared.
+    async fn ask_or_guess(
+        &mut self,
+        routed: &Routed,
+        look_up: &LookUp,
+        is_checked: bool,
+        guessed: Option<&mut Vec<Asked>>,
+    ) -> Result<(Vec<Option<Header>>, bool)> {
+        let paths = &self.front.paths;
+        let names = look_up.names.iter().map(|it| (it.schema.clone(), it.name.clone())).collect();
+        let asked = (self.access.role.name.clone(), self.sees_schemas(), names);
+        if let Some(guessed) = guessed.filter(|_| !paths.is_shared(&routed.database))
+            && let Some(headers) = paths.guesses.of(&asked)
+        {
+            guessed.push(asked);
+            return Ok((headers, false));
+        }
+        let Description { headers, is_shared, .. } = self.describe_soon(routed.clone(), is_checked).await?;
+        if self.as_of().is_none() {
+            paths.note_shared(&routed.database, is_shared);
+            if !is_shared && paths.has_shared() {
+                paths.guesses.note(asked, &headers);
+            }
+        }
+        Ok((headers, is_shared))
     }
 
     async fn describe_soon(&mut self, routed: Routed, early: bool) -> Result<Description> {

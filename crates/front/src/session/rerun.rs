@@ -154,6 +154,17 @@ impl<B: Backend> Session<'_, B> {
         self.conflicts() > 0
     }
 
+    /// Whether it is a whole transaction's first run, and nothing so far stands in the way of another.
+    pub(super) fn may_run_on_a_guess(&self) -> bool {
+        self.checkpoint
+            .as_ref()
+            .is_some_and(|it| it.runs.conflicts == 0 && !it.runs.is_spent && !it.runs.stays_open)
+            && self.may_have_arrived_whole()
+            && self.block.interactive.is_none()
+            && self.locks.is_empty()
+            && !self.pending.sets_sequence()
+    }
+
     pub(super) fn conflicts(&self) -> u32 {
         self.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.runs.conflicts)
     }

@@ -139,6 +139,11 @@ impl Split {
             && statement.typed_arguments().any(|it| it.oid == 0 && it.source != Source::Literal)
     }
 
+    /// The database of each part, until it is reduced.
+    pub fn brings_from(&self) -> impl Iterator<Item = &str> {
+        self.found.drafts.iter().map(|it| &*it.database)
+    }
+
     /// False if [`Self::reduced`] has nothing to try.
     pub fn may_reduce(&self) -> bool {
         self.found.may_reduce
