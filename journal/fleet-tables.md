@@ -19,6 +19,18 @@ The statement is first described as it was written, since the rewritten one coul
 
 **Only tables are read, not views.** Otherwise whoever sums all merchants would run each one's code. Policies still run, but see only their own rows.
 
+## Figures
+
+Eight nodes of a test build with 4 threads each, and a bucket of 20 to 80 ms. There were 40,000 merchants with ten invoices each. Other work kept the 32 cores at a load of 65 to 95.
+
+| | Goal | Runs |
+|---|---|---|
+| The sum of all, while they are open | 1 s | 0.76, 0.84 and 0.94 s, and 1.4 s in a later cluster. It takes under 40 µs of processor time for each |
+| One invoice among them | 1 s | 0.70, 0.75 and 1.02 s |
+| p99 of 320 payments a second, alone and beside one sum after another | Within a tenth | 213 and 220 ms; 213 and 226; 211 and 229. All 27 sums were exact |
+| A node is killed 0.25 s after the client starts | 5 s later | The same answer, 2.0 and 1.3 s later than the sum before. In a third run it owned the reader's database, whose login got 40001 |
+| All are closed, and the caches are empty | A million in 60 s, with 256 MiB a node | 8.6 s, and then 6.0 and 5.7. None was opened, and a node's peak grew by 110 MB at most. At that pace a million would take 140 s, which is a miss |
+
 ## Left out
 
 - Views and materialized views over a fleet table, and writes that read one.

@@ -45,7 +45,21 @@ An ORM looks a rate up in a query of its own, which has no rest. If the search p
 | Month-end | 72, 130, 144 | 80, 152, 195 | 164, 219, 236 |
 | With `--shared-rates 60`: every write and both halves of each payment read a table that changes once a minute | 72, 130, 143 | 81, 158, 233 | 166, 223, 353 |
 
-No try was refused, and the requests to the bucket were the same. Work takes no time in that simulation.
+No try was refused, and the requests to the bucket were the same. Work takes no time in that simulation, which hid what follows.
+
+**Real processes.** Eight nodes of a test build, a bucket of 20 to 80 ms, and `pgbench` with single updates of 2,000 merchants, drawn by Zipf. Other work kept the 32 cores at a load of 70 to 150, so each hop also waited for a processor.
+Processor time is that of all nodes, and includes their idle work.
+
+| Build | Run | p99 in ms: plain, and reading a rate | µs for each write |
+|---|---|---|---|
+| As first built | 1,000 a second through one node, and no change | 145 and 436; 142 and 536 | 530 and 1,540 |
+| Parts are kept for the next statement, and quoting a name no longer reads all keywords | 2,000 a second through all, and a change in 30 s | 139 and 166; 140 and 220; 138 and 161 | 500 and 980 |
+| A whole transaction also guesses its home's tables | The same, and a change in 20 s | 145 and 235; 142 and 254; 145 and 277 | 510 and 830 |
+| The same | 1,000 a second, and a change in 60 s | **144 and 154; 144 and 153; 146 and 160** | 580 and 970 |
+
+Each split had parsed the statement twice. We infer that a change holds readers up for about 0.3 s, which is 1% of the time if it comes twice a minute. The p99 is then that wait.
+
+The guess is by role and by names, and is made only after eight look-ups have agreed. It is made only where the transaction can run again, so the 40001 that [ruled out a cache](statements-over-several-databases.md#look-ups) does not arise.
 
 ## How it meets the rest
 
@@ -68,7 +82,8 @@ Four rules have their mistakes only in the model: the listing after giving has s
 
 ## What is left
 
-- A statement still looks its home's tables up and is split at every run, and does not take the express path.
+- A write that reads a copy takes about 0.35 ms more of processor time, in a test build. It is scanned again at every run, and does not take the express path. An open transaction still asks its home for its tables.
+- Nobody has run django-tenants on a shared database, or measured one at month-end's full rate.
 - A change sends the whole database again. Sending its pages that differ would allow a larger one.
 - A statement that reads only the shared database, and names it, goes to its owner, and makes a writing transaction a payment.
 - Foreign keys, functions and views that refer to a shared table are refused.

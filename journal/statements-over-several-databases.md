@@ -19,7 +19,7 @@ The rest keeps all its conditions, so the analysis of which rows to bring has on
 ## Look-ups
 
 A look-up is a describe, which costs a hop and no wait for the bucket. It then runs again as a step, and fails the transaction with a conflict if its answer has changed.
-A cache of headers would save the hop. It was left out: after each migration it would give every node's next open transaction a 40001.
+A cache of headers would save the hop. Only [whole transactions that read a shared database](shared-databases.md#figures) have one: after each migration it would give every node's next open transaction a 40001.
 
 All the databases are pinned in one joint snapshot before the first part runs. Otherwise the rest's step would move the part to a later moment, and conflict on any busy row.
 For the same reason a query's rest runs before COMMIT, which then has nothing to send.
@@ -33,7 +33,7 @@ does not work inside `transaction.atomic()`, where the failure would be a 40001 
 
 | Feature | |
 |---|---|
-| Rights, row security | Each piece is checked in its own database. A part names only the columns that the statement does, so grants on columns hold |
+| Rights, row security | Each piece is checked in its own database. A part names only the columns that the statement does, so grants on columns hold. EXPLAIN has each part explained too, and so takes the same rights |
 | Stored code | It cannot name brought rows. `current_query()` gives the rest, which names no other database. A view, policy or operator that could keep what it sees is refused beside them |
 | Savepoints, cursors | Parts are steps, and are undone like any other. A cursor's statement holds its rows |
 | Locks | Only the home's rows can be locked |
