@@ -4,6 +4,9 @@
 //! round to it. On a busy node that is a millisecond or more for 30 µs of work, so once a queue
 //! forms on a hot shard it never drains. Here a release frees the lock and wakes one waiter, and
 //! whoever is running first takes it.
+//!
+//! After a hold that has lasted for a round trip, it wakes every brief waiter. One by one, each would wait for the scheduler
+//! in turn, while the payments among them kept their own first locks.
 
 use std::{
     collections::BTreeMap,
@@ -54,6 +57,8 @@ struct Waiters {
     alone: Queue,
     first: Queue,
     arrivals: u64,
+    /// The last arrival when all the brief were woken.
+    woken_through: u64,
     overtakers: usize,
     most_overtakers: usize,
     is_alones_turn: bool,
@@ -74,12 +79,27 @@ impl Waiters {
         if self.last.is_empty() { &self.middle } else { &self.last }
     }
 
+    /// Where transactions have more than two locks, last ones are often held from afar too, and the oldest must go first.
+    fn wake_the_brief(&mut self) {
+        if self.middle.is_empty() {
+            self.woken_through = self.arrivals;
+            self.last.values().chain(self.alone.values()).for_each(|waiter| waiter.notify_one());
+        }
+    }
+
+    /// Those come in any order, so one of them could otherwise be left for hold after hold.
+    fn has_any_woken(&self) -> bool {
+        self.last.keys().chain(self.alone.keys()).any(|&(_, arrival)| arrival <= self.woken_through)
+    }
+
     fn wake_one(&mut self) {
         if self.overtakers == 0 {
             self.most_overtakers = OVERTAKERS.max(self.last.len() + self.alone.len());
         }
-        self.overtakers =
-            (self.overtakers + usize::from(!self.first.is_empty())) % (self.most_overtakers + 1);
+        if self.overtakers < self.most_overtakers || !self.has_any_woken() {
+            self.overtakers =
+                (self.overtakers + usize::from(!self.first.is_empty())) % (self.most_overtakers + 1);
+        }
         // Those who hold other locks take turns with plain writes, so that neither can starve the other.
         self.is_alones_turn ^= !self.holders().is_empty() && !self.alone.is_empty();
         let order = match self.is_alones_turn {
@@ -208,7 +228,8 @@ impl Guard {
 
 impl Drop for Guard {
     fn drop(&mut self) {
-        if self.0.rank() == Rank::SLOW {
+        let rank = self.0.rank();
+        if rank == Rank::SLOW {
             self.0.slow_holds_ended.fetch_add(1, Ordering::SeqCst);
             self.0.spares_lockers.store(false, Ordering::SeqCst);
         }
@@ -217,7 +238,11 @@ impl Drop for Guard {
             self.0.stamped.notify_waiters();
         }
         self.0.held.store(false, Ordering::SeqCst);
-        self.0.waiters.lock().wake_one();
+        let mut waiters = self.0.waiters.lock();
+        if Rank::SLOW < rank && rank < Rank::LAST {
+            waiters.wake_the_brief();
+        }
+        waiters.wake_one();
     }
 }
 
@@ -269,6 +294,19 @@ mod tests {
         };
         futures::future::try_join_all((0..16).map(contend)).await.unwrap();
         assert_eq!(lock.waiting(), 0);
+    }
+
+    #[test]
+    fn all_brief_waiters_are_woken_after_a_first_lock_and_otherwise_one() {
+        use futures::FutureExt;
+        for (rank, is_woken) in [(Rank(9), true), (Rank::LAST, false), (Rank::SLOW, false)] {
+            let lock = Arc::new(Lock::default());
+            let held = lock.try_take(Waiter::First).inspect(|held| held.set_rank(rank));
+            let mut waiters = [Waiter::Alone; 3].map(|it| Box::pin(lock.take(it, Instant::default())));
+            assert!(waiters.iter_mut().all(|it| it.now_or_never().is_none()));
+            drop(held);
+            assert_eq!((&mut waiters[2]).now_or_never().is_some(), is_woken, "{rank:?}");
+        }
     }
 
     #[test]

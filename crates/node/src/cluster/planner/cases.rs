@@ -315,6 +315,12 @@ fn the_order_of_locks_follows_their_rates() {
 }
 
 #[test]
+fn locks_that_are_about_as_busy_get_no_order() {
+    let mut fleet = Fleet { groups: vec![5.0; 12], noise: 0.2, ..Fleet::of(10) };
+    assert_eq!((fleet.run(100), fleet.maps), (10, vec![]));
+}
+
+#[test]
 fn a_late_owner_and_sequencer_is_struck_off_until_it_has_long_been_steady() {
     let mut fleet = Fleet { load: 8 * 30, stalls: [(0, 200)].into(), ..Fleet::of(8) };
     assert_eq!([2, 1].map(|seconds| fleet.run(seconds)), [8, 7]);

@@ -26,6 +26,8 @@ const BUSIEST_SHARE: f32 = 0.01;
 /// of 4 ms is then held for half of the time.
 const ORDERED_RATE: f32 = 32.0;
 const CONTENDED_RATE: f32 = 128.0;
+/// The busiest must be wanted so many times as often as some other.
+const UNLIKE: f32 = 2.0;
 const MOST_ORDERED: usize = 256;
 
 /// Whatever keeps a node busy, it is no place for more.
@@ -150,14 +152,16 @@ fn rank(group: &GroupLoad) -> u8 {
     (Heat::level(group.lock_rate) * f32::from(RANKS_IN_A_HEAT)) as u8
 }
 
-/// The contended locks about which the map is wrong by half a heat. One alone needs no order.
+/// The contended locks about which the map is wrong by half a heat. One alone needs no order. Nor do locks that are all
+/// about as busy: any order will do for them, and each change wastes a pass of their queues.
 pub fn out_of_order(survey: Survey) -> Vec<GroupId> {
     let is_wrong = |group: &&GroupLoad| {
         let mapped = survey.layout.lock_order.get(&group.id);
         mapped.is_none_or(|it| it.abs_diff(rank(group)) > RANKS_IN_A_HEAT / 2)
     };
     let contended = Vec::from_iter(busiest_locks(survey, CONTENDED_RATE, MOST_ORDERED / 8));
-    if contended.len() < 2 {
+    let quietest = busiest_locks(survey, ORDERED_RATE, MOST_ORDERED).last().map_or(0.0, |it| it.lock_rate);
+    if contended.len() < 2 || contended[0].lock_rate < UNLIKE * quietest {
         Vec::new()
     } else {
         contended.into_iter().filter(is_wrong).map(|it| it.id).collect()
