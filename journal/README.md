@@ -43,6 +43,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A shared database is read where the client is, and checked where the write is](shared-databases.md) | current |
 | committing | [A joint snapshot asks the sequencer, and takes no lock](snapshots-without-locks.md) | current |
 | committing | [Splitting the node into parts](splitting-the-node.md) | current |
+| committing | [All brief waiters pass after a first lock, and what would lift its ceiling](the-ceiling-of-first-locks.md) | current |
 | committing | [An interactive payment keeps its four waits](three-waits-for-a-payment.md) | current |
 | committing | [An answer waits for two things, and shards keep no lists of waiters](tickets.md) | current |
 | committing | [A lock that outlives its version runs again](waves-of-aborts.md) | current |
@@ -54,6 +55,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | ownership | [What the core could lose, and what it could not](a-smaller-core.md) | current |
 | ownership | [Recovering while the claim is made](cold-takeovers.md) | current |
 | ownership | [One lease and one directory for each group of databases](groups.md) | current |
+| ownership | [A group goes to a warm taker, and pauses for two round trips](handing-over-to-a-warm-taker.md) | current |
 | ownership | [A list compares editions, and claims no idle group](listing-the-fleet.md) | current |
 | ownership | [The map places groups by load and lateness, and orders the busiest locks](placing-by-load-and-lateness.md) | current |
 | ownership | [Restarting over real data](restarting-over-real-data.md) | current |

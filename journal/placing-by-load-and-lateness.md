@@ -97,7 +97,7 @@ The first three are calculated or simulated, and the last is what the sixteen ma
 
 ## Not done
 
-- A handover is one or two round trips shorter, and no more. Spares are cold.
+- Spares are cold. A handover has [since](handing-over-to-a-warm-taker.md) become shorter.
 - The first stalls of 200 ms still abort payments, 300 to 500 of 2,500 in a second, until four have made the cluster [patient](holding-on-starved-machines.md).
 
 ## What it meets
