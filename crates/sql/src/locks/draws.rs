@@ -131,8 +131,8 @@ impl Notes {
         !self.drawing.lacks_lock
     }
 
-    /// A step has been given a value that was reserved for it. `last` is where the counter stands.
-    pub fn note_grant(&mut self, sequence: &Sequence, value: i64, last: i64) {
+    /// A step has been given a value that was reserved for it.
+    pub fn note_grant(&mut self, sequence: &Sequence, value: i64, is_overtaken: bool) {
         let Footprint { changes, draws, .. } = &mut self.footprint;
         let earlier = draws.iter().position(|it| it.sequence == sequence.id).map(|at| draws.swap_remove(at));
         let skips = |it: &Draw| it.follows_change && it.value.wrapping_add(sequence.increment) != value;
@@ -141,7 +141,7 @@ impl Notes {
             value,
             follows_change: changes.locked.len() > 0,
             has_gap: earlier.is_some_and(|it| it.has_gap || skips(&it)),
-            is_overtaken: last.cmp(&value) == sequence.increment.cmp(&0),
+            is_overtaken,
         });
         changes.rely_if(true);
         self.drawing.is_granted = true;

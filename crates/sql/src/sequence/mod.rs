@@ -350,7 +350,10 @@ fn draw(context: &mut Context, id: Id) -> Result<i64> {
         if too_early.is_none()
             && let Some(value) = grants.draw(&counter).filter(|_| !has_run_out)
         {
-            context.locks.note_grant(sequence, value, counter.last);
+            // The counter does not show a value whose reservation was lost, so such a one may be the later.
+            let hides_values = counter.ceiling.is_some_and(|ceiling| ceiling.era == OUTRUN);
+            let is_passed = counter.last.cmp(&value) == sequence.increment.cmp(&0);
+            context.locks.note_grant(sequence, value, is_passed || hides_values);
             counters.lack.note_granted(&counter, (value, true));
             if counter.ceiling.is_some_and(|ceiling| ceiling.era != era) && value > counter.last {
                 counters.outrun.insert(id);
