@@ -62,8 +62,8 @@ impl Overlays {
         checks_all: bool,
     ) -> Result<Taken, Refusal> {
         // It has used a value for a row whose lock it had taken at another owner, or has lost since.
-        let is_resumed = pin.locks.as_ref().is_some_and(|it| it.is_interrupted.load(SeqCst));
-        if ran.footprint.locks_after_drawing && !is_resumed {
+        let has_earlier_try = |holder: &Holder| !holder.asked_since(part.course.steps).is_empty();
+        if ran.footprint.locks_after_drawing && !pin.locks.as_deref().is_some_and(has_earlier_try) {
             return Err(Cause::Conflict.into());
         }
         // With the lock, its next run would take those values for good ones.
