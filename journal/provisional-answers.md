@@ -28,9 +28,10 @@ Three nodes on the simulator's clock, with a bucket of 20-80 ms and clients that
 |---|---|---|---|
 | Eight clients pay between one pair, commits a second | 5.8 to 6.8 | **51 to 57** | 100, or PostgreSQL's 67 |
 | Sixteen, and thirty-two, on one seed | 7.2, 9.1 | 109, 174 | |
+| Payments' p50 and p99 in ms, with rows as busy as at 30,000 tx/s (`sim/tests/interactive.rs`, one seed) | 213, **290** | 114, 184 | A p99 of 270, and 190 |
 | Eight count and then insert: tries that get 40001 | 92% with Django | 43% | Under half |
 
-**The first goal is missed, and the row is no longer why.** Each client waits about 130 ms for its own COMMIT, which is two writes in a row, so eight cannot make more than about 60 a second.
+**The goal for the pair is missed, and the row is no longer why.** Each client waits about 130 ms for its own COMMIT, which is two writes in a row, so eight cannot make more than about 60 a second.
 
 On `dev` with three nodes and eight psycopg clients, each setting ran for 8 s, three times in turn. It was a dev build on a machine with three times as much work as cores, which keeps each transaction open for longer.
 The pair made 5.6 to 5.9 commits a second by default, and **47 to 50** with provisional answers. Of the tries that count and insert, 91% were refused by default, and **49 to 53%** with them, at 58 to 63 commits a second. The balances and the numbers were right.
@@ -59,7 +60,7 @@ Hurrying did nothing for the payments. It costs PUTs only where provisional sess
 | Savepoints, locks, stored code, partitions | Answered at once. A lock moves only its own database to a newer version. The generated conversations run with provisional answers too |
 | Cursors and portals | A query with more windows is proven, and so is the rest of its transaction, since later windows need the same version at any owner |
 | Joins of several databases, shared databases | They wait as by default. A transaction that goes by a copy stays proven. The storms of joins and of shared reads have provisional sessions |
-| Fleet tables, exported snapshots | Both must come first in their transaction, which then reads the past. After a provisional answer they get 0A000, as after any other |
+| Fleet tables, exported snapshots | Both must come first in their transaction, which then reads the past. After a provisional answer they are refused, as after any other |
 | The past, expiry, erasure, copies, backups | They read only what has settled. A pin on an unsettled version is what an early count already had |
 | The feed | It has only commits. Debezium's sessions stay proven, since their reads end at a watermark |
 | Memory | A flag for each database |
@@ -70,5 +71,5 @@ Hurrying did nothing for the payments. It costs PUTs only where provisional sess
 
 - A handover fails a provisional transaction that it would not fail by default. A new pin could be taken at the tip, if every step were compared there before anything could prove it.
 - A view that hides rows by `current_user` is not treated as row security is. It can show a role a row that a failed COMMIT had meant to give it.
-- `bench --interactive --answers provisional` has not been run at 30,000 tx/s.
+- `bench --interactive --answers provisional` has not been run at 30,000 tx/s, and the simulator leaves out the time that work takes. By default, payments still miss their goal.
 - `chaos` and the audit in Python have no provisional sessions.

@@ -20,7 +20,7 @@ fn accounts(each: u64) -> Vec<(usize, usize)> {
 }
 
 /// Returns how long each payment took, in order.
-async fn pay(cluster: &Cluster, seconds: u32) -> Vec<Duration> {
+async fn pay(cluster: &Cluster, seconds: u32, begin: &str) -> Vec<Duration> {
     join_all(cluster.machines().map(|node| cluster.join(node))).await;
     let accounts = accounts(lab::fuzz::setting("ACCOUNTS", 500));
     let create = async |merchant| {
@@ -45,7 +45,7 @@ async fn pay(cluster: &Cluster, seconds: u32) -> Vec<Duration> {
         legs.sort_unstable();
         legs.dedup();
         let mut writes = Vec::new();
-        client.query("BEGIN").await.unwrap();
+        client.query(begin).await.unwrap();
         // An invoice locks its customer, and a payment its balances.
         for (merchant, id) in legs.iter().map(|(merchant, id)| (merchant, 2 * id + legs.len() - 1)) {
             let read = client
@@ -71,19 +71,23 @@ async fn pay(cluster: &Cluster, seconds: u32) -> Vec<Duration> {
 
 #[test]
 fn interactive_payments_on_busy_accounts_never_conflict_and_are_prompt() {
-    for (reads, most_ms) in [(front::Reads::Confirmed, 330), (front::Reads::Leased, 310)] {
+    for (reads, begin, most_ms) in [
+        (front::Reads::Confirmed, "BEGIN", 330),
+        (front::Reads::Leased, "BEGIN", 310),
+        (front::Reads::Confirmed, "BEGIN; SET LOCAL bucketbound.answers = provisional", 190),
+    ] {
         let executor = Executor::new(lab::fuzz::setting("SEED", 0));
         let mut setup = Setup::draw(&executor.dice);
         (Story::named("a_whole_transaction_never_conflicts").unwrap().prepare)(&mut setup);
         (setup.cache_bytes, setup.memory_bytes, setup.reads) = (256 << 20, 4 << 30, reads);
         executor.make_work_free();
         let cluster = Cluster::new(&executor, setup);
-        let waits = executor.block_on(pay(&cluster, lab::fuzz::setting("ROUNDS", 4) as u32));
+        let waits = executor.block_on(pay(&cluster, lab::fuzz::setting("ROUNDS", 4) as u32, begin));
         assert_eq!(executor.first_panic(), None);
         executor.clear();
         let waits = waits.unwrap();
         let [median, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100].as_millis());
-        println!("{reads:?}: a median of {median} ms, and a p99 of {p99}");
+        println!("{reads:?}, {begin}: a median of {median} ms, and a p99 of {p99}");
         assert!(p99 < most_ms);
     }
 }
