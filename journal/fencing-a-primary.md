@@ -58,4 +58,6 @@ In the simulator, with three databases and the same distance, it took 10.1 to 10
 ## What is left
 
 - The way back copies every database. After a fenced promotion both sides are equal, so the old bucket could follow as it is. That needs windows and a gap for each generation.
+- The 5% of processor time, and every figure at 60,000 tx/s, need a quiet machine or a cluster. All deltas still pass through one node on each side.
+- `chaos --standby` has no forced promotion, and does not harm the standby's nodes while the primary's are harmed. Only the simulator does.
 - Between a forced promotion and the fence, both clusters can take writes. Two buckets have no common referee.
