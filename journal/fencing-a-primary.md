@@ -27,6 +27,7 @@ So `ship` now writes to the source's bucket, once, which also shows at the set-u
 ## What went wrong
 
 - A retired cluster let in a session that named a moment, and refused its owners' present. But once any role exists, such a session looks up the owners of views in the present, so it could read nothing. 21 of 80 storms showed that, and the test on real processes did not, since it had no role. Those sessions are now served as a standby's are, as of the cluster's end.
+- That in turn let such a session clear its moment, and read stale rows as the present. A black-box check found it, and its statements now get 57P03.
 - The old page said to raise the old primary's retention before it passed. A retired cluster takes no such change, so its retention counts back from the promotion instead.
 
 ## Figures

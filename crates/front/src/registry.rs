@@ -303,7 +303,7 @@ impl Registry {
         Ok(())
     }
 
-    /// For a login that names no past moment.
+    /// For a login or a statement that names no past moment.
     pub fn check_in_service(&self) -> Result<()> {
         if self.is_retired.load(SeqCst) {
             let error =

@@ -314,6 +314,10 @@ async fn what_a_forced_promotion_has_lost_is_listed_at_the_fenced_primary() -> R
             .await
             .is_err()
     );
+    for query in ["SELECT key FROM m1.payments", "SELECT datname FROM pg_database"] {
+        let session = &mut connect_as_of(&primary, "now").await?;
+        assert_eq!(ask(session, &format!("SET bucketbound.as_of = ''; {query}")).await, "57P03");
+    }
     let url = format!("postgresql://postgres@{}?options=-cbucketbound.as_of%3Dnow", primary.node(0).sql);
     let keys = async |flags: &[&str]| {
         let mut query = tokio::process::Command::new(BINARY);

@@ -48,6 +48,10 @@ impl<B: Backend> Session<'_, B> {
 
     /// Has a statement that is confined to its grant read the past, if a moment is set.
     pub(super) fn date(&self, Routed { database, statement, terms }: &mut Routed) -> Result<()> {
+        // A cluster that has been replaced let this session in for the moment that it named.
+        if self.backend.is_standby() && self.settings.current.as_of.is_none() {
+            self.front.registry.check_in_service()?;
+        }
         // Advisory locks are the session's own, and it is in the present.
         terms.as_of = self.as_of().filter(|_| !statement.is_for_locks());
         // The grant still waits for its database. It is not for any that had the name before.

@@ -69,8 +69,10 @@ impl Regions<'_> {
         if !cluster.until(PATIENCE, async || ask(past).await.is_ok()).await {
             return Err(wrong(format!("the old primary does not show its past: {:?}", ask(past).await)));
         }
-        if ask("SET bucketbound.as_of = ''; CREATE ROLE late").await.is_ok() {
-            return Err(wrong("the old primary has taken a write"));
+        for sql in ["SELECT FROM d0.lists", "CREATE ROLE late"] {
+            if ask(&format!("SET bucketbound.as_of = ''; {sql}")).await.is_ok() {
+                return Err(wrong(format!("the old primary has answered {sql}")));
+            }
         }
         cluster.workload.stop().await;
         cluster.workload.inspect(|all| {
