@@ -241,3 +241,23 @@ async fn a_merchant_whose_tables_differ_gets_its_own_answers() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_is_read_within_its_databases_timeout() -> Result<()> {
+    let (_servers, mut one, _) = begin().await?;
+    one.run("CREATE VIEW reference.slow AS SELECT count(*) AS n FROM generate_series(1, 3000000000)").await?;
+    one.run("ALTER DATABASE reference SET statement_timeout = 3000").await?;
+    let (steps, began) = (
+        [
+            ("SET search_path = m1, reference", ""),
+            (PRICE, "200"),
+            ("SELECT n FROM invoices, slow", "57014"),
+            ("SELECT n FROM slow", "57014"),
+        ],
+        std::time::Instant::now(),
+    );
+    check(&mut one, &steps).await?;
+    assert!(began.elapsed().as_secs() < 25);
+    one.run("ALTER DATABASE reference SET bucketbound.shared TO DEFAULT").await?;
+    check(&mut one, &[("SELECT setconfig::text FROM pg_db_role_setting", "{statement_timeout=3000}")]).await
+}

@@ -119,7 +119,9 @@ impl<B: Backend> Session<'_, B> {
             change.role = self.access.current().name.to_string();
         }
         self.access.check_change(&change)?;
-        if let RoleAction::Reset { name: Some(name), .. } = &change.action {
+        if let RoleAction::Reset { name: Some(name), .. } = &change.action
+            && name != SHARED
+        {
             sql::check_reserved_prefix(crate::roles::details::chosen_limit(name).unwrap_or(name))?;
         }
         let is_for_all = change.role == RoleChange::EVERY_ROLE;

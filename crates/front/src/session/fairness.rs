@@ -182,14 +182,27 @@ impl<'a, B: Backend> Session<'a, B> {
         &mut self,
         work: impl Fn(&Engine, &RunOptions) -> Result<T, Stop> + Send + Sync + 'static,
     ) -> Result<T> {
+        self.at_length_on(None, work).await
+    }
+
+    /// The same, or within the limits of the shared database whose copy it reads.
+    pub(super) async fn at_length_on<T: Send + 'static>(
+        &mut self,
+        copied: Option<Arc<str>>,
+        work: impl Fn(&Engine, &RunOptions) -> Result<T, Stop> + Send + Sync + 'static,
+    ) -> Result<T> {
         let (front, tenant, cancel) = (self.front, self.tenant(), self.cancel.clone());
-        let (engine, payer, limits) = (front.engine.clone(), tenant.clone(), self.terms(&self.own).limits);
+        let (engine, payer) = (front.engine.clone(), tenant.clone());
+        let limits = self.terms(copied.as_ref().unwrap_or(&self.own)).limits;
+        let time = copied
+            .as_ref()
+            .map_or(self.time_limit(), |it| self.timeout(crate::limits::Limit::StatementTimeout, it));
         let work = move |stop| {
             let options = RunOptions {
                 cancel: Some(stop),
                 payer: Some(&payer),
                 limits,
-                ..RunOptions::new(ALWAYS_THERE)
+                ..RunOptions::new(copied.as_deref().unwrap_or(ALWAYS_THERE))
             };
             Some(work(&engine, &options)).filter(|done| !matches!(done, Err(Stop::Canceled)))
         };
@@ -202,7 +215,7 @@ impl<'a, B: Backend> Session<'a, B> {
                 done = front.threads.run(&tenant, work) => done.ok_or_else(no_thread),
             }
         });
-        let done = self.watch.limit(self.time_limit(), &cancel, run).await;
+        let done = self.watch.limit(time, &cancel, run).await;
         self.renew_cancel();
         done?.map_err(stopped)
     }

@@ -105,19 +105,9 @@ impl<B: Backend> Session<'_, B> {
         let options = RunOptions { budget: Some(INLINE_BUDGET), limits, ..RunOptions::new(name) };
         match act(&self.front.engine, &image, &statement, &options) {
             Err(Stop::OverBudget) => {
-                Box::pin(self.at_length(move |engine, options| {
-                    let (database, limits) =
-                        copied.as_deref().map_or((ALWAYS_THERE, options.limits), |it| (it, limits));
-                    let options = RunOptions {
-                        database,
-                        limits,
-                        cancel: options.cancel.clone(),
-                        locking: Default::default(),
-                        ..*options
-                    };
-                    act(engine, &image, &statement, &options)
-                }))
-                .await
+                let work =
+                    move |engine: &Engine, options: &RunOptions| act(engine, &image, &statement, options);
+                Box::pin(self.at_length_on(copied, work)).await
             }
             done => done.map_err(stopped),
         }
