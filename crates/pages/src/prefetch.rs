@@ -156,6 +156,11 @@ impl Prefetcher {
         self.state.lock().queued_at.is_some_and(|at| now - at < MEMORY * RATIONING)
     }
 
+    /// The snapshots that were put off begin as rationing ends. Their frames would fill a slow server again at once.
+    pub fn was_rationed(&self, now: Instant) -> bool {
+        self.state.lock().queued_at.is_some_and(|at| now - at < COLD_FOR)
+    }
+
     /// Whether our own databases keep waiting for the bucket, as they do after a restart with an empty disk.
     pub fn is_cold(&self, now: Instant) -> bool {
         self.state.lock().missed_until > now + COLD_FOR / 10
