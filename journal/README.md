@@ -66,6 +66,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | ownership | [A busy database moves only if its node is strained](moving-for-load.md) | replaced |
 | ownership | [A takeover in one round trip](takeover-in-one-round-trip.md) | replaced |
 | failover | [A second for bystanders, with room to spare](bystanders.md) | current |
+| failover | [After a restart of every node, new connections wait for the logs](connections-wait-for-recovery.md) | current |
 | failover | [Two nodes that are cut from each other talk through a third](detours.md) | current |
 | failover | [Fewer bytes before a takeover, and a way round a slow server](fewer-bytes-before-a-takeover.md) | current |
 | failover | [Open transactions follow their databases](following-a-database.md) | current |
@@ -100,6 +101,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [The layout of a snapshot](snapshot-layout.md) | current |
 | storage | [Which shard gets a snapshot when memory is short](snapshots-under-pressure.md) | current |
 | storage | [Spare root pages, in place of auto-vacuum](spare-root-pages.md) | current |
+| storage | [A quiet node gets its idle databases ready](waking-idle-databases.md) | current |
 | storage | [Snapshots use Zstandard, and successors keep large databases on disk](what-a-transaction-uploads.md) | current |
 | storage | [A wide table with a random key is a heap](wide-tables-are-heaps.md) | current |
 | history | [Checking the past, and asking the whole fleet](checking-the-past.md) | current |

@@ -443,7 +443,8 @@ impl Snapshot {
 
     async fn load_runs(&self, mut runs: Vec<Run>, urgency: Urgency) -> Result<Vec<(Key, Page)>, PageError> {
         let store = &self.shelf.store;
-        if store.is_rationed() || urgency == Urgency::Bulk && store.prefetcher.was_rationed(store.host.now()) {
+        if store.is_rationed() || urgency == Urgency::Bulk && store.prefetcher.was_rationed(store.host.now())
+        {
             runs = runs.into_iter().flat_map(Run::without_waste).collect();
         }
         if urgency == Urgency::Guess {
