@@ -66,7 +66,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | ownership | [A busy database moves only if its node is strained](moving-for-load.md) | replaced |
 | ownership | [A takeover in one round trip](takeover-in-one-round-trip.md) | replaced |
 | failover | [A second for bystanders, with room to spare](bystanders.md) | current |
-| failover | [After a restart of every node, new connections wait for the logs](connections-wait-for-recovery.md) | current |
 | failover | [Two nodes that are cut from each other talk through a third](detours.md) | current |
 | failover | [Fewer bytes before a takeover, and a way round a slow server](fewer-bytes-before-a-takeover.md) | current |
 | failover | [Open transactions follow their databases](following-a-database.md) | current |
@@ -76,6 +75,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [Reading while the judge waits](reading-while-judging.md) | current |
 | failover | [A slow recovery must not make more work](recovering-on-a-weak-bucket.md) | current |
 | failover | [Refusals on account of a silent node: neither sooner nor paced](refusing-promptly.md) | current |
+| failover | [Restarts with few owners, and two ways of waiting that lost](restarts-with-few-owners.md) | current |
 | failover | [The judge's loose ends](the-judges-loose-ends.md) | current |
 | bucket | [Bad luck is not congestion](bad-luck-is-not-congestion.md) | current |
 | bucket | [Deletes go a hundred keys at a time](deleting-in-small-batches.md) | current |

@@ -37,7 +37,6 @@ use protocol::{Clock, Retention};
 use sql::{Engine, Pool};
 
 use budget::Budget;
-use cluster::restart::Restart;
 use incarnation::Incarnations;
 use metrics::Metrics;
 use shared::Shared;
@@ -68,7 +67,6 @@ pub use shipping::{
 pub struct Node {
     shared: Arc<Shared>,
     incarnations: Arc<Incarnations>,
-    restart: Arc<Restart>,
 }
 
 impl Node {
@@ -125,10 +123,7 @@ impl Node {
             budget,
             config,
         });
-        let incarnations = Incarnations::start(&shared).await;
-        let first = incarnations.current();
-        let restart = Restart::watch(&shared.host, &first.members, &first.recovery);
-        let node = Arc::new(Self { shared, incarnations, restart });
+        let node = Arc::new(Self { incarnations: Incarnations::start(&shared).await, shared });
         node.shared.host.duty(node.shared.front.duties(Client::new(node.incarnations.clone())));
         let weak = Arc::downgrade(&node);
         node.shared.drop_leftovers.get_or_init(|| {
@@ -146,7 +141,6 @@ impl Node {
     /// Serves a PostgreSQL client from the network. Returns once it has a place to log in from, and
     /// no more should be accepted until then.
     pub async fn welcome(self: &Arc<Self>, stream: impl Stream + 'static, address: std::net::SocketAddr) {
-        self.restart.await_logs().await;
         let (arrival, node) = (self.shared.front.arrive(Some(address)).await, self.clone());
         self.shared.host.spawn_for(host::Work::Sessions, async move {
             node.shared.front.serve_arrival(arrival, stream, node.client()).await
@@ -155,7 +149,6 @@ impl Node {
 
     /// Serves a client from inside this process to the end of its connection.
     pub async fn serve(self: &Arc<Self>, stream: impl Stream + 'static) {
-        self.restart.await_logs().await;
         self.shared.front.serve(stream, self.client()).await;
     }
 

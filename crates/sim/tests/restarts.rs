@@ -166,43 +166,6 @@ fn an_early_takeover_reads_only_the_head_of_its_manifest() {
     });
 }
 
-/// Restarts every node while each read of a log takes so long, and logs in at once. Says how long that took.
-async fn log_in_during_recovery(
-    cluster: &Cluster,
-    delay: Duration,
-) -> Result<(Duration, Result<(), lab::client::Failure>), Halt> {
-    create(cluster, "m", 10).await?;
-    let logs = Requests { about: "/log/", reads: Some(true), ..Requests::default() };
-    let _slow = cluster.bucket.impairments.add(logs, Effect::Delay(delay));
-    restart_all(cluster).await;
-    cluster.sleep(SECOND / 4).await;
-    let began = cluster.world.now();
-    let mut client = cluster.log_in(0).await.map_err(|failure| Halt::Wrong(failure.to_string()))?;
-    let took = cluster.world.now() - began;
-    Ok((took, client.query("SELECT 1 / (count(*) = 10)::int FROM m.notes").await.map(drop)))
-}
-
-/// Recovery takes several such reads in a row, and so longer than a request waits.
-#[test]
-fn a_client_that_connects_during_recovery_is_not_refused() {
-    holds(prepare, 5, |cluster| {
-        Box::pin(async move {
-            let (took, answer) = log_in_during_recovery(cluster, SECOND * 5 / 2).await?;
-            expect(took > 4 * SECOND && answer.is_ok(), format!("{answer:?}, after a login of {took:?}"))
-        })
-    });
-}
-
-#[test]
-fn a_log_that_cannot_be_recovered_keeps_connections_waiting_only_briefly() {
-    holds(prepare, 5, |cluster| {
-        Box::pin(async move {
-            let (took, answer) = log_in_during_recovery(cluster, 20 * SECOND).await?;
-            expect(took < 12 * SECOND && answer.is_err(), format!("{answer:?}, after a login of {took:?}"))
-        })
-    });
-}
-
 fn with_disks(setup: &mut Setup) {
     with_early_snapshots(setup);
     setup.disk_bytes = Some(256 << 20);

@@ -1,4 +1,4 @@
-# After a restart of every node, new connections wait for the logs
+# Restarts with few owners, and two ways of waiting that lost
 
 Kind: decision. Area: failover. Status: current.
 
@@ -23,11 +23,19 @@ The second kill fails a whole pool at about 8 s, which explains 28 s. Each run a
 | Option | Result |
 |---|---|
 | A request waits for its takeover, in place of being refused at 4 s | Not kept. The load's clients give a try up after 5 s, and queue again all the same. In two seeds of `sim restart`, `slow` went from 19.5 to 19.6 s and from 27.6 to 26.4, and refusals from 68 to 60 and from 139 to 118. It would also break the promise of a refusal within 5 s |
-| The node does not listen until then | Whoever starts nodes in turn would wait for each, and a health check would take it for dead |
-| **A new connection waits until the dead nodes' logs are recovered, for 10 s at most** | Chosen. A connection that is being made keeps its place in its client's queue, and PostgreSQL takes none during recovery either |
+| A new connection waits until the dead nodes' logs are recovered, for 10 s at most | Not kept: see below. A connection that is being made keeps its place in its client's queue. It is 6a3d757a, and "Do not hold connections back after a restart of every node" takes it out |
+| **Neither** | Chosen |
 
-The node asks each log's recovery owner to say when it is done, and reads nothing more. It costs the takeovers that the first requests would have begun meanwhile.
-It stores nothing, sends no new message, and decides only when a client is heard, so no other feature can tell. The tests are `a_client_that_connects_during_recovery_is_not_refused` and `a_log_that_cannot_be_recovered_keeps_connections_waiting_only_briefly`.
+Waiting connections ran three times in the same way. That build also had the narrow reads below, and six other commits. The two builds did not alternate.
+
+| | `twice` | `slow` |
+|---|---|---|
+| The clients' longest queue (s) | About 21, 19, 21 | About 17 to 18 |
+| Longest outage (s) | **39.1,** 26.9, **32.7** | 25.5, 21.6, 19.2 |
+| Given up | **122,** 0, **44** | 0, **6,** 0 |
+
+It helped `slow`, which was within 30 s already. But the first requests no longer began their takeovers during recovery, and we take that to be why the queue in `twice` grew by a second or two. The pool that the second kill had failed then reached its 30 s.
+We had foreseen that cost, and guessed that it would be the smaller.
 
 ## Snapshots came back in frames
 
@@ -51,6 +59,7 @@ Seeds whose first round had not caught up in 75 s have no second. Three nodes ar
 
 ## What is left
 
+- **`twice` has one or two seconds of margin, and missed in one run of three.** So [the bug](restarts-on-a-narrow-bucket.md) stays open. To try: let connections in when most logs are recovered, or read directories and manifests during recovery.
 - The queue is what remains, and opening every database is bound by bytes: about 400 MB of segments and manifests at half size, of which the slow server carries a sixth at 10 MB/s.
 - A log on a full server should stop hedging, and stop checking its fence.
 - The full size has not been run on this build.
