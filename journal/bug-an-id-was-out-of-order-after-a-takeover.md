@@ -28,7 +28,9 @@ Our first fix left 7 of 1,500 seeds failing. A step took its lock before it repo
 
 Then 9 of 1,800 failed, for a sixth reason. A rewind or a takeover loses reservations, so the counter did not show that a rival had committed a later value, and a COMMIT without its lock passed. Such a rival leaves a mark on the ceiling, for reads of the past. COMMIT now heeds that too.
 
-A write that draws for the row that it is changing has used the value before it comes to the lock. It gets 40001 if the owner has none of the locks of its earlier run. Asking only whether the owner knew of that run left 1 seed of 800 failing. Otherwise it goes on, so that `WHERE id = (SELECT nextval(...))` still works.
+A write that draws for the row that it is changing has used the value before it comes to the lock. It gets 40001 if the owner has none of the locks of its earlier run.
+
+One seed of 800 still failed. We blamed that test, and tightened it to no effect. A trace showed that `RETURNING` takes another mode of lock than a blind change does, which we had not followed. Every lock that keeps a row to one transaction now counts. Otherwise it goes on, so that `WHERE id = (SELECT nextval(...))` still works.
 
 A step gets 40001 in place of new values if it has asked its session something, which may have used them, or if a `setval` follows them. Values are given up only from format 14 on, since the last release does not know that message. Until then a step that has lost all its locks gets 40001.
 

@@ -113,7 +113,16 @@ impl Notes {
         if self.has_query_drawn() {
             self.lock_changes();
             self.footprint.changes.rely_if(self.drawing.is_granted);
-            self.footprint.locks_after_drawing |= self.drawing.is_granted && self.drawing.lacks_lock;
+        }
+    }
+
+    /// A lock that has just been wanted orders the draws too if it keeps a row to one transaction, as RETURNING and FOR UPDATE do.
+    pub(super) fn note_lock_for_draws(&mut self, wanted: &Wanted) {
+        let is_for_one = wanted.mode.stops_writers() && wanted.mode.excludes(wanted.mode);
+        let is_on_data = wanted.table != DEFINITIONS && wanted.table != crate::advisory::NO_TABLE;
+        if is_for_one && is_on_data && wanted.if_locked != IfLocked::Skip && self.is_to_be_taken(wanted) {
+            self.drawing.lacks_lock = true;
+            self.footprint.locks_after_drawing |= self.drawing.is_granted && self.has_query_drawn();
         }
     }
 
@@ -124,10 +133,10 @@ impl Notes {
 
     /// Before a step draws from a sequence that others use. Returns whether values that are reserved already may be used.
     pub fn before_draw(&mut self) -> bool {
+        self.drawing.is_granted = false;
         if self.follows_changes() {
             self.lock_changes();
         }
-        self.drawing.is_granted = false;
         !self.drawing.lacks_lock
     }
 
@@ -167,7 +176,6 @@ impl Notes {
             locked.add(if locked.len() < MOST_ROWS { wanted } else { on_table(wanted.table) });
             if self.keeps_locks() {
                 self.want(wanted);
-                self.drawing.lacks_lock |= self.is_to_be_taken(&wanted);
             }
         }
     }

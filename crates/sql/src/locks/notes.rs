@@ -216,7 +216,7 @@ impl Notes {
     /// For one that has just been wanted. A replay takes none.
     pub(super) fn is_to_be_taken(&self, wanted: &Wanted) -> bool {
         let is_held = self.locking.is_held.as_ref().is_none_or(|is_held| is_held(wanted));
-        !is_held && !self.is_replay() && self.own.query.refused.is_none()
+        !is_held && !self.is_replay()
     }
 
     fn note_search(&mut self, searched: Searched) {
@@ -302,6 +302,7 @@ impl Notes {
             }
         }
         self.footprint.add(wanted);
+        self.note_lock_for_draws(&wanted);
         let listed = &self.own.wanted;
         let is_listed = match self.locking.listing {
             // A row that was not skipped was free, and whoever has locked it since comes after us.
