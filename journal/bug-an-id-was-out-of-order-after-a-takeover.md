@@ -36,4 +36,4 @@ A step gets 40001 in place of new values if it has asked its session something, 
 
 We considered 40001 for the first two as well. A function that picks a counter's row by its new id would then fail nearly always beside others, where PostgreSQL does not.
 
-The mistakes are `keep-values-from-before-a-lock`, `lock-again-after-a-draw` and `judge-only-the-last-draw`.
+Seeds 1,000 to 1,799 then passed, and are among the long storms. Each fix deals other runs, so the counts above compare only roughly. The mistakes are `keep-values-from-before-a-lock`, `lock-again-after-a-draw` and `judge-only-the-last-draw`.

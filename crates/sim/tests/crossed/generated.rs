@@ -197,6 +197,7 @@ impl Conversation<'_> {
                     self.ticks.extend(shown);
                 }
                 if error.is_some() {
+                    assert!(op != Op::Rollback || self.is_void.is_some(), "a proven ROLLBACK gave {error:?}");
                     self.is_void = self.is_void.and(Some(error == Some("40001")));
                     self.model.fail(op);
                     break;
