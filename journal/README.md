@@ -231,6 +231,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [Refusals and delays that came with other fixes](bug-new-refusals-after-fixes.md) | open |
 | committing | [Readers that write elsewhere halve a writer's commits](bug-readers-halve-a-writers-commits.md) | open |
 | ownership | [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md) | open |
+| ownership | [The map strikes off owners until no spare is left, and then keeps the late ones](bug-the-map-strikes-off-every-spare.md) | open |
 | failover | [A new node waits for a slow clock at the bucket](bug-a-new-node-waits-for-a-slow-bucket-clock.md) | open |
 | failover | [A part of the bucket answers nobody](bug-a-part-of-the-bucket-answers-nobody.md) | open |
 | failover | [Healthy nodes are replaced, and storms only count it](bug-healthy-nodes-are-replaced.md) | open |

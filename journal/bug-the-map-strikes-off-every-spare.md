@@ -1,0 +1,11 @@
+# The map strikes off owners until no spare is left, and then keeps the late ones
+
+Kind: bug. Area: ownership. Status: open.
+
+**How it showed.** [On 200 nodes over 4 TB](where-the-time-goes.md), whose hosts withheld a fifth of their processors, the map struck off 156 nodes in seven minutes, with 89 maps for lateness in all. Each moved groups to cold caches.
+The 40 owners were then on 19 machines. Some of those became starved and kept their databases, the queue grew without end, and the p99 reached 30 s. Nothing was lost.
+
+**The cause.** The data asks for 40 owners, so each that is struck off is replaced by a spare. A spare looks steady because it is idle, and is struck off in its turn once it has work.
+A node is out for ten minutes, but a machine's lateness changes by the minute. When the spares are gone, the 40 are a floor, and nobody more can be struck off.
+
+**Why no test saw it.** The planner's cases and the stories have a few late nodes that stay late. On sixteen machines there were no spares, and the data fitted in memory.
