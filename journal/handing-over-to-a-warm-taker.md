@@ -50,7 +50,7 @@ With `--nodes 8 --rate 60000 --only-payments --merchants 4000 --seconds 6 --hop-
 
 ## What sixteen machines added
 
-A later run had none of this, and its hosts withheld a quarter of their cores. None of these rules has met real machines since.
+A later run had none of this, and its hosts withheld a quarter of their cores. They have not been run again.
 
 | It showed | Now |
 |---|---|
@@ -58,6 +58,9 @@ A later run had none of this, and its hosts withheld a quarter of their cores. N
 | An owner had 3.3 cores withheld and stayed, while one that was struck off had 0.8 | They change places |
 | With four nodes on a machine, a late one's neighbour took its place | That machine comes last |
 | By calculation, 4 TB would make all 200 nodes owners | Data adds owners only up to 40 |
+
+A run of 200 nodes over 4 TB had those rules, and **striking off ran away.** Each spare that took a late owner's place was late itself while it opened cold databases, so 160 were struck off within minutes.
+Spares now replace late owners once a minute at most, and not once more have been struck off than own. Only the planner's own case has tried that.
 
 ## The other goals
 

@@ -80,6 +80,8 @@ pub struct Trend {
     sequenced_for: Option<u32>,
     /// Since a late node was last taken back because it was needed.
     needed_for: Option<u32>,
+    /// Since another node last took a late owner's place.
+    replaced_for: Option<u32>,
 }
 
 fn count(so_far: u32, goes_on: bool) -> u32 {
@@ -124,7 +126,12 @@ impl Trend {
             .values_mut()
             .chain(&mut self.sequenced_for)
             .chain(&mut self.needed_for)
+            .chain(&mut self.replaced_for)
             .for_each(|it| *it = count(*it, true));
+        if !layout.late.is_subset(&before.late) && layout.owners.iter().flatten().any(|&id| !before.names(id))
+        {
+            self.replaced_for = Some(0);
+        }
         let moved = layout.places.iter().filter(|(group, node)| before.places.get(group) != Some(node));
         self.placed_for.extend(moved.map(|(&group, _)| (group, 0)));
     }

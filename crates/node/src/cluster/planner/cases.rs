@@ -458,3 +458,21 @@ fn a_late_owners_neighbour_does_not_take_its_place() {
     assert_eq!((fleet.run(100), fleet.late()), (16, vec![late]));
     assert!(fleet.owners().iter().all(|it| it.0 / 4 != late / 4), "{:?}", fleet.maps);
 }
+
+#[test]
+fn spares_that_are_late_as_soon_as_they_own_are_not_used_up() {
+    let mut fleet = Fleet { load: 400, is_large: true, ..Fleet::of(200) };
+    fleet.run(1);
+    fleet.data = 10_000;
+    assert_eq!(fleet.run(20), 40);
+    let steady = Vec::from_iter(fleet.owners().into_iter().skip(8));
+    let mut run = |seconds| {
+        for _ in 0..seconds {
+            let late = fleet.owners().into_iter().filter(|it| !steady.contains(it));
+            fleet.stalls = late.map(|it| (it.0, 200)).collect();
+            fleet.run(1);
+        }
+        (fleet.owners().len(), fleet.late().len())
+    };
+    assert_eq!([50, 500].map(&mut run), [(40, 8), (40, 48)]);
+}

@@ -115,7 +115,11 @@ pub fn strike_off(survey: Survey, totals: Totals, trend: &Trend) -> Option<Plan>
             && it.report.is_some()
             && is_steady(survey, it)
     };
-    let spares = Vec::from_iter(survey.nodes.iter().filter(is_fit));
+    // A spare always looks steady, and is at its latest while it opens cold databases. So it gets time to show what it is, and
+    // once more have failed than own, the rest will do no better.
+    let may_replace = trend.replaced_for.is_none_or(|seconds| seconds >= 2 * PATIENCE)
+        && survey.layout.late.len() <= totals.owners;
+    let spares = if may_replace { Vec::from_iter(survey.nodes.iter().filter(is_fit)) } else { Vec::new() };
     let fewest =
         totals.load.div_ceil(if is_urgent { BUSY } else { AT_EASE }).max(totals.owners_for_data(FULL)).max(1);
     // A map that leaves out most nodes must list its owners, which would keep nodes that join from owning.
