@@ -793,6 +793,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | testing | [The check after format 11](the-check-after-format-11.md) | done |
 | testing | [The check after the fixes at the edges](the-check-after-the-edge-fixes.md) | done |
 | testing | [The check after the harder fixes](the-check-after-the-harder-fixes.md) | done |
+| testing | [The check of shared databases, provisional answers and the fence](the-check-of-copies-provisional-answers-and-the-fence.md) | done |
 | testing | [A check of groups, the judge, row locks and stored code](the-check-of-groups-the-judge-and-locks.md) | done |
 | testing | [A check of import, partitions, procedures and the scheduler](the-check-of-import-partitions-and-the-scheduler.md) | done |
 | testing | [The check of packs, the change feed and upgrades](the-check-of-packs-the-feed-and-upgrades.md) | done |
