@@ -9,15 +9,15 @@ It found no loss, no leak and no stale read at a primary. Its two finds are fixe
 
 | Load | Faults | Checked |
 |---|---|---|
-| Two runs of payments with savepoints, locks, stored code and the feed: 4,704 commits. Half of the sessions were provisional. There were 2,217 vouched blocks, 1,267 stored reads of two changing shared databases, 298 fleet queries and 765 moments from `now()` | 48, most of them overlapping: kills, pauses, cuts, old and empty disks, handovers, restarts of all nodes, and a bucket that fails or stores late | One order for all of it, each outcome against fresh nodes, the order of ids, the feed and `verify` |
+| Two runs of payments with savepoints, locks, stored code and the feed: 4,704 commits. About half of the payers and readers were provisional. There were 2,217 vouched blocks, 1,267 stored reads of two changing shared databases, 298 fleet queries and 765 moments from `now()` | 48, of which 36 could overlap: kills, pauses, cuts, old and empty disks, handovers, restarts of all nodes, and a bucket that fails or stores late | One order for all of it, each outcome against fresh nodes, the order of ids, the feed and `verify` |
 | 160 sessions write one database under three roles and row security, with duplicates: 80,897 commits, of which at least 4,152 were merged | Two handovers, two kills and a pause of the owner | Each row has its own session's role, settings, id and answer |
-| 1,077 payments and 2,000 reads at a primary and its standby, through `promote --fence` | Seven, at nodes of both, and `promote` itself is killed once | Nothing is lost or halved, no read goes back, and the old primary answers nothing |
+| 1,077 payments and 1,555 reads at a primary and its standby, through `promote --fence` | Seven, drawn among the nodes of both and the shipper, and `promote` itself is killed once | Nothing is lost or halved, no read goes back, and the old primary answers nothing |
 | 148 provisional conversations, of which 127 saw a write that was then lost. They end in many ways | The owner's log hangs, and it is killed | Each of the 127 was told an error of class 40 |
 | 112 provisional reads behind 16 changes of rights that were then lost | The same | None showed a row |
 | 216 statements wait at a paused node that has an old copy | It is replaced, and wakes | None gave a row |
 | Two merchants in one group read the statistics views, and wait for one row | None | Neither saw the other's statements, nor did a later role of the same name |
 
-Builds from branches, between 0a4cae64 and the last fixes, had about 13,500 more commits under 130 faults, four more promotions, two of them by force, and 189 conversations with a shared database and an ordinary one side by side.
+Builds from branches, between 0a4cae64 and the last fixes, had 14,496 more commits under 134 faults, four more promotions, two of them by force, and 189 conversations with a shared database and an ordinary one side by side.
 Those differed only in which statement got 40001, or whether one did: a reader of a copy gets it when it reads changed rows again, where an ordinary one keeps its snapshot.
 
 **The checker can fail.** It caught all 20 forgeries of a record. On a build from before their fixes it found [a moment out of order](../docs/guarantees.md#6-a-past-moment-holds-whole-transactions-and-never-changes) twice, and [an id out of order](bug-an-id-was-out-of-order-after-a-takeover.md) once.
