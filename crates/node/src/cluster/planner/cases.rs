@@ -199,21 +199,8 @@ fn data_that_outgrows_the_caches_gets_more_owners_up_to_forty() {
     fleet.run(1);
     fleet.data = 1800;
     assert_eq!((fleet.run(3), fleet.maps[1].clone()), (30, Reason::Full(112)));
-    fleet.data = 10_000;
-    assert_eq!((fleet.run(1300), fleet.maps.len()), (40, 3));
-}
-
-#[test]
-fn data_far_beyond_all_caches_keeps_no_late_owner_and_takes_no_spare() {
-    let mut fleet = Fleet { load: 400, is_large: true, ..Fleet::on_machines(200, 4) };
-    fleet.run(1);
     fleet.data = 100_000;
-    assert_eq!(fleet.run(100), 16);
-
-    let mut fleet = Fleet { data: 10_000, load: 400, is_large: true, ..Fleet::of(40) };
-    assert_eq!(fleet.run(100), 40);
-    (fleet.data, fleet.stalls) = (100_000, (0..10).map(|node| (node, 200)).collect());
-    assert_eq!((fleet.run(100), fleet.layout.late.len()), (30, 10));
+    assert_eq!((fleet.run(1300), fleet.maps.len()), (40, 3));
 }
 
 #[test]

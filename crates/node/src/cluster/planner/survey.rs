@@ -9,10 +9,6 @@ use crate::rpc::workload::{Report, Workload};
 /// Data alone adds no owners beyond these. Each writes a log, which costs more than the misses that its cache would save,
 /// and thin logs keep payments waiting.
 const MOST_FOR_DATA: usize = 40;
-/// If even those would be over this percentage full, most of the data is read from the bucket however many own. Then so few
-/// will do that they can all be on steady machines, and a late one is not replaced by a spare that has yet to prove itself.
-const HOPELESSLY_FULL: usize = 300;
-const FOR_DATA_BEYOND_CACHES: usize = 16;
 
 /// A node that could own.
 #[derive(Clone, Debug)]
@@ -105,9 +101,6 @@ impl Totals {
 
     /// How many owners would be this `percent` full, as far as that is a reason to have more.
     pub fn owners_for_data(self, percent: usize) -> usize {
-        if self.fullness > HOPELESSLY_FULL * MOST_FOR_DATA {
-            return FOR_DATA_BEYOND_CACHES;
-        }
         self.fullness.div_ceil(percent).min(MOST_FOR_DATA)
     }
 
