@@ -9,3 +9,6 @@ The 40 owners were then on 19 machines. Some of those became starved and kept th
 A node is out for ten minutes, but a machine's lateness changes by the minute. When the spares are gone, the 40 are a floor, and nobody more can be struck off.
 
 **Why no test saw it.** The planner's cases and the stories have a few late nodes that stay late. On sixteen machines there were no spares, and the data fitted in memory.
+
+**What has been done.** Since `ee0e29a0`, spares replace late owners at most once a minute, and not once more nodes are struck off than own. That has not met real machines, and the 40 are still a floor.
+[Asking for only 16 owners](where-the-time-goes.md#what-failed) did not help.

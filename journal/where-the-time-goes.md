@@ -71,19 +71,34 @@ Of the 304 seconds in which hardly any group moved, 243 had an owner on a machin
 A late gateway mattered little: 52% of payments were late through the steadiest third of the machines, and 57% through the worst.
 The minutes' p99 went 1.2, 0.4, 1.0, 1.3, 1.7, 7.5, 12, 16, 28 and 30 s. It turned when the spares ran out, in the sixth.
 
-[The last such run](month-end-over-4-tb.md) had 301 ms with no map. Its hosts were steadier, with one bad machine and not twenty, so the two cannot say what the map gains or costs.
+[The last such run](month-end-over-4-tb.md) had 301 ms with no map. Its hosts were steadier, with one bad machine and not a third of them, so the two cannot say what the map gains or costs.
+
+### The same machines with data in memory
+
+This was one run of `5b0e6246` on the 200 nodes, without the old invoices. Every answer was right. The map named only as many owners as the load needed, and struck off 11 nodes in two minutes.
+
+| Offered | For | Committed | Owners | p99 of reads, writes and payments | A payment's locks, votes and decision (ms) | Requests an hour |
+|---:|---|---:|---:|---|---|---:|
+| 60,000 | 50 s | All | 11 | 370, 431 and 527 ms | 9, 89 and 68 | $59 |
+| 120,000 | 15 s | 86,000 | 17 | 9.5, 12 and 14 s | 108, 166 and 224 | $63 |
+| 180,000 | 15 s | 154,000 | 17 | 6.0, 6.3 and 6.9 s | 290, 131 and 178 | $71 |
+
+At 60,000 it found steady machines: the owners had 8% withheld, and the others 23%. Reads' p99 was then under 250 ms at the nodes, so part of the tail lies between them and the generators, whose hosts withheld as much.
+Owners were added in the stage of 120,000, and 39,000 payments aborted in it.
 
 ## What failed
 
 - **The first load stood still after 500 GB.** Two of 198 servers of the bucket had a third of their one core withheld. [Copies of uploads](bug-copies-of-uploads-keep-a-server-overloaded.md) still drown such a server: one received 9.9 GB to store 2.5.
   We began again without the 17 slowest, and with 112 loads at once and not 232. A try at 176 drowned another, which we limited to 50 connections. The loader should find that number by itself.
 - **We first ran the stages on `0a4cae64`,** from a cold start at the full rate, and stopped after two minutes. It had struck off 160 nodes in 90 s, and committed 44,000 tx/s.
+- **Fewer owners did not mend it.** In `3d344b83`, data that is far beyond all caches asked for 16 owners and not 40, and `097646ba` took that out. On the 4 TB, the minutes' p99 went 0.7, 3.2 and 30 s.
+  It had 19 owners on average, struck off 92 nodes, and moved 9,800 groups in five minutes. A server of the bucket was taken away after the second minute, so the rest says little, and there was no audit.
 - We lost five minutes to two machines that were taken away, because we did not look for that before we waited.
-- A release build fails to link if its folder was built with an earlier profile. That cost us the time for a second whole run.
+- A release build fails to link if its folder was built with an earlier profile. That cost us the time for a second whole run. All the runs together took 850 core-hours.
 
 ## What is left
 
-1. Mend the map, and run the ten minutes again. Then the kill, the restart and the higher rates mean something.
+1. Run the ten minutes on `ee0e29a0`, which replaces late owners far less often, and has not met real machines. Run them also with no striking off at all, since a move may cost more than it saves when the data is beyond the caches. Then the kill, the restart and the higher rates mean something.
 2. On these hosts no machine stays steady for ten minutes. So a payment must stop waiting for the slowest owner: a first lock is held for a round trip, and a decision waits for all that it builds on.
 3. Let a node send fewer bulk uploads to a slow part of the bucket.
 4. Give the old invoices uuid keys too.
