@@ -24,7 +24,7 @@ COMMIT asked whether the transaction holds [its locks](bug-a-blind-update-puts-n
 | COMMIT judged only the last value of each sequence, so a later draw hid a rival's. It needs no fault | A gap between the transaction's own values counts too |
 | `ON CONFLICT DO UPDATE SET stamp = nextval(...)` reserved before it locked, as its row was taken for one that it might have made up | It locks first. The third fix showed this, by giving an older test 40001 |
 
-Our first fix left 7 of 1,500 seeds failing. A step took its lock before it reported the stale values, and its next run then found the lock held. It now reports them first.
+Our first fix left 7 of 1,500 seeds failing. A step took its lock before it reported the stale values, and its next run then found the lock held. It now reports them whatever else it finds. Reporting them before it waited was wrong too: the comparison with PostgreSQL found a needless 40001 where a handler catches the refusal of that lock.
 
 Then 9 of 1,800 failed, for a sixth reason. A rewind or a takeover loses reservations, so the counter did not show that a rival had committed a later value, and a COMMIT without its lock passed. Such a rival leaves a mark on the ceiling, for reads of the past. COMMIT now heeds that too.
 

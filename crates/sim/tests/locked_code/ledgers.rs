@@ -394,3 +394,16 @@ fn a_step_that_comes_to_another_row_draws_again() {
         assert_eq!([first.say("COMMIT").await, second.say(LEDGER).await], ["", "1 2 3 "]);
     });
 }
+
+#[test]
+fn a_handler_draws_after_the_lock_was_refused() {
+    let body = "PERFORM FROM balance FOR UPDATE NOWAIT; INSERT INTO entries VALUES (1);
+        EXCEPTION WHEN lock_not_available THEN INSERT INTO entries VALUES (2)";
+    on_three_nodes(async |cluster| {
+        let set_up = format!("{ENTRIES}; {}", function("attempt()", "void", body));
+        let (mut first, mut second) = two_after(cluster, &set_up).await;
+        second.say("BEGIN; SELECT FROM balance FOR UPDATE").await;
+        assert_eq!(first.say("BEGIN; SELECT attempt()").await, "");
+        assert_eq!([first.say("COMMIT").await, first.say(LEDGER).await], ["", "2 "]);
+    });
+}

@@ -61,15 +61,29 @@ impl Overlays {
         may_wait: bool,
         checks_all: bool,
     ) -> Result<Taken, Refusal> {
-        // It has used a value for a row whose lock it had taken at another owner, or has lost since.
         let has_earlier_try = |holder: &Holder| !holder.asked_since(part.course.steps).is_empty();
-        if ran.footprint.locks_after_drawing && !pin.locks.as_deref().is_some_and(has_earlier_try) {
-            return Err(Cause::Conflict.into());
+        // It has used a value for a row whose lock it had taken at another owner, or has lost since.
+        let has_drawn_too_early =
+            ran.footprint.locks_after_drawing && !pin.locks.as_deref().is_some_and(has_earlier_try);
+        let voids = ran.short.as_ref().is_some_and(|it| it.shortage.voids());
+        // Values that are older than a lock do no harm if the step is refused that lock.
+        match self.take_in_order(shard, part, pin, ran, may_wait, checks_all).await? {
+            Taken::All | Taken::Outdated(_) if has_drawn_too_early => Err(Cause::Conflict.into()),
+            // With the lock, its next run would take those values for good ones.
+            Taken::Outdated(_) | Taken::Missed if voids => Ok(Taken::All),
+            taken => Ok(taken),
         }
-        // With the lock, its next run would take those values for good ones.
-        if ran.short.as_ref().is_some_and(|it| it.shortage.voids()) {
-            return Ok(Taken::All);
-        }
+    }
+
+    async fn take_in_order(
+        &self,
+        shard: &Shard,
+        part: &Part,
+        pin: &mut Pin,
+        ran: &Ran,
+        may_wait: bool,
+        checks_all: bool,
+    ) -> Result<Taken, Refusal> {
         let (by, step, answers) =
             (claimant(part, Goal::Pin), part.course.steps, &Vec::from_iter(ran.effects()));
         let mut all = Vec::from_iter(
