@@ -54,7 +54,9 @@ impl Standard {
             all.get(all.len() / 3).copied()
         };
         // Trouble that comes to all at once shows in this a second before it shows in anyone's recent lateness.
-        Some(Self { recent: third(|it| it.reached_in(2))?, mean: third(|it| it.mean)?, is_of_neighbours })
+        // Reports are up to a second apart, so some show it only in their newest.
+        let recent = third(|it| it.reached_in(2).max(it.last[0].into()))?;
+        Some(Self { recent, mean: third(|it| it.mean)?, is_of_neighbours })
     }
 
     /// These go by `share` of the usual limits.
