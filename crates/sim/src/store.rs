@@ -63,6 +63,10 @@ pub const KINDS: [&str; 9] =
     ["/log/", "/fence/", "/truncation/", "/segment/", "/decision/", "/lease/", "/image/", "nodes/", "/db/"];
 
 fn kind_of(key: &str) -> &'static str {
+    // A node that tries the bucket near a fence writes and deletes an object of its own.
+    if key.contains("/probe/fence/") {
+        return "";
+    }
     KINDS.into_iter().find(|kind| key.contains(kind)).unwrap_or_default()
 }
 
