@@ -94,6 +94,7 @@ The first three are calculated or simulated, and the last is what the sixteen ma
   It may have one after a kill: with it, the mistake `no-second-plan` went unnoticed for half an hour of processor time.
 - Owners at 100% were multiplied by 2.5, so a tenfold load took three steps. They are now multiplied by five.
 - "A new term" was logged by every coordinator, 13 times for one term, which made waves of aborts look ten times as common as they were. The sequencer now logs it, with its cause.
+- When all owners began to stall together, the one whose report came first was struck off (`owners_that_are_late_together_stay`, seed 14). It had three late seconds, and the others one. Their newest second now counts too.
 
 ## Not done
 

@@ -341,7 +341,8 @@ fn a_step_that_outlasts_its_owner_keeps_no_id_from_before() {
 
 #[test]
 fn a_lock_that_was_lost_after_a_draw_is_not_made_good() {
-    for again in [format!("{ADD} RETURNING 1"), format!("{ADD}; {ENTER}")] {
+    // A first read needs no snapshot of the old owner's.
+    for again in ["SELECT FROM balance FOR UPDATE".to_owned(), format!("{ADD}; {ENTER}")] {
         on_three_nodes(async |cluster| {
             two_after(cluster, ENTRIES).await;
             let owner = cluster.owner_of("shop").unwrap();
@@ -373,25 +374,51 @@ fn a_later_draw_does_not_vouch_for_an_earlier_one() {
     });
 }
 
-/// The values are reserved together, after a run that has only guessed the first.
+/// A sequence's first reservation waits for the bucket. Meanwhile a rival changes which row the step will update.
 #[test]
 fn a_step_that_comes_to_another_row_draws_again() {
-    let body = "DECLARE own int := nextval('entries_id_seq'); BEGIN
-        UPDATE totals SET cents = cents + 1 WHERE id = (own > 1)::int;
-        INSERT INTO entries SELECT cents FROM totals WHERE id = (own > 1)::int; END";
-    let deposit = "UPDATE totals SET cents = cents + 1 WHERE id = 1;
-        INSERT INTO entries SELECT cents FROM totals WHERE id = 1";
+    let deposit = "UPDATE totals SET cents = cents + 1 WHERE id = (SELECT id FROM chosen);
+        INSERT INTO entries SELECT cents FROM totals JOIN chosen USING (id)";
+    let set_up = format!(
+        "{ENTRIES}; CREATE TABLE chosen AS SELECT 0 AS id;
+        CREATE TABLE totals (id int PRIMARY KEY, cents int); INSERT INTO totals VALUES (0, 0), (1, 0)"
+    );
     on_three_nodes(async |cluster| {
-        let set_up = format!(
-            "{ENTRIES}; CREATE TABLE totals (id int PRIMARY KEY, cents int); INSERT INTO totals VALUES (0, 0), (1, 0); {}",
-            function("deposit()", "void", body)
-        );
         let (mut first, mut second) = two_after(cluster, &set_up).await;
-        first.say("BEGIN; SELECT count(*) FROM noise").await;
-        assert_eq!(second.say(&format!("BEGIN; {deposit}")).await, "");
-        let rest = format!("{deposit}; COMMIT");
-        assert_eq!(behind(cluster, (&mut first, "SELECT deposit()"), (&mut second, &rest)).await, ["", ""]);
-        assert_eq!([first.say("COMMIT").await, second.say(LEDGER).await], ["", "1 2 3 "]);
+        let (open, whole) = (format!("BEGIN; {deposit}"), format!("UPDATE chosen SET id = 1; {deposit}"));
+        let rival = async {
+            cluster.sleep(SECOND / 100).await;
+            second.say(&whole).await
+        };
+        assert_eq!(futures::join!(first.say(&open), rival), (String::new(), String::new()));
+        assert_eq!([first.say("COMMIT").await, first.say(LEDGER).await], ["", "1 2 "]);
+    });
+}
+
+/// Both values are reserved together, after a run that has only guessed the first. Others draw in between.
+#[test]
+fn code_that_picks_its_row_by_a_new_id_keeps_the_order_without_errors() {
+    let body = "DECLARE own int := nextval('entries_id_seq') % 3; BEGIN
+        UPDATE totals SET cents = cents + 1 WHERE account = own;
+        INSERT INTO entries SELECT account, cents FROM totals WHERE account = own; END";
+    let set_up = format!(
+        "CREATE TABLE entries (account int, cents int, id serial); CREATE TABLE totals (account int PRIMARY KEY, cents int);
+        INSERT INTO totals VALUES (0, 0), (1, 0), (2, 0); {}",
+        function("deposit()", "void", body)
+    );
+    on_three_nodes(async |cluster| {
+        let (mut auditor, _) = two_after(cluster, &set_up).await;
+        let work = async |number: usize| {
+            let mut client = Client::new(cluster, number).await;
+            for _ in 0..20 {
+                client.0.query("BEGIN; SELECT deposit()").await.unwrap();
+                client.0.query("COMMIT").await.unwrap();
+            }
+        };
+        join_all((0..9).map(work)).await;
+        let wrong = "SELECT count(*) FILTER (WHERE cents <> place) || ' of ' || count(*) FROM \
+            (SELECT cents, row_number() OVER (PARTITION BY account ORDER BY id) AS place FROM entries) all_of_them";
+        assert_eq!(auditor.say(wrong).await, "0 of 180");
     });
 }
 
