@@ -59,6 +59,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | ownership | [A list compares editions, and claims no idle group](listing-the-fleet.md) | current |
 | ownership | [The map places groups by load and lateness, and orders the busiest locks](placing-by-load-and-lateness.md) | current |
 | ownership | [Restarting over real data](restarting-over-real-data.md) | current |
+| ownership | [The map against hashing: late nodes must come back](the-map-against-hashing.md) | current |
 | ownership | [One advisory map names few owners](the-map-of-owners.md) | current |
 | ownership | [Where a mass restart waits](where-a-restart-waits.md) | current |
 | ownership | [One node winds a dead log up, and a last floor replaces the floor re-check](winding-up-a-log.md) | current |
@@ -71,6 +72,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [Open transactions follow their databases](following-a-database.md) | current |
 | failover | [A node is judged by its work, and by its peers](judged-by-its-work.md) | current |
 | failover | [One judge of a node's health](one-judge.md) | current |
+| failover | [After a restart of every node, databases are opened before logins are answered](opening-databases-before-logins.md) | current |
 | failover | [Ending one failure in three seconds](over-in-three-seconds.md) | current |
 | failover | [Reading while the judge waits](reading-while-judging.md) | current |
 | failover | [A slow recovery must not make more work](recovering-on-a-weak-bucket.md) | current |
@@ -110,10 +112,11 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [The change feed is read from history](the-change-feed.md) | current |
 | sql | [A concurrent index catches up though it has left the caches](an-index-beyond-the-caches.md) | current |
 | sql | [Clauses that were ignored, and checks that PostgreSQL makes](checks-that-postgres-makes.md) | current |
-| sql | [EXPLAIN ANALYZE counts each scan's rows with a function](counting-each-scans-rows.md) | current |
+| sql | [EXPLAIN ANALYZE counts each step's rows with a function](counting-each-scans-rows.md) | current |
 | sql | [Definitions, catalogs and names, held to PostgreSQL's](definitions-and-names.md) | current |
 | sql | [Which refusals to remove first](fewer-refusals.md) | current |
 | sql | [Fleet tables](fleet-tables.md) | current |
+| sql | [A foreign key to another database is two ordinary ones](foreign-keys-to-other-databases.md) | current |
 | sql | [Functions that nobody marked, in reports](functions-that-nobody-marked.md) | current |
 | sql | [Holding our answers to a real PostgreSQL's](holding-answers-to-postgres.md) | current |
 | sql | [Joins in a form that SQLite can index](joins-that-sqlite-can-index.md) | current |
@@ -166,6 +169,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [The front door: strangers, dismissed roles and stored limits](the-front-door.md) | current |
 | security | [TLS between nodes, with one raw key in the bucket](tls-between-nodes.md) | current |
 | operations | [A standby gets windows of deltas, and its own nodes apply them](a-standby.md) | current |
+| operations | [A shipper that is behind asks for long windows, in slices](drilling-a-standby.md) | current |
 | operations | [A standby's promotion retires its primary, and a drill's never can](fencing-a-primary.md) | current |
 | operations | [Importing from PostgreSQL](importing-from-postgres.md) | current |
 | operations | [Migrating 40,000 databases, with a ledger in each and no lock](migrating-the-fleet.md) | current |
@@ -186,6 +190,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | speed | [A log does not keep the holder of a row lock waiting for company](hurrying-the-log-for-lock-holders.md) | current |
 | speed | [Lanes: keeping little while a transaction waits](lanes.md) | current |
 | speed | [The writes that queue for one database make one version](merging-queued-writes.md) | current |
+| speed | [More cliffs in what ORMs send](more-cliffs-in-what-orms-send.md) | current |
 | speed | [Each kind of work is left to one thread, and a busy node works in rounds](one-thread-for-each-kind-of-work.md) | current |
 | speed | [Other statements against PostgreSQL, and reads that are always long](other-statements-against-postgres.md) | current |
 | speed | [Under overload, new work waits at the door and not in the scheduler](overload.md) | current |
@@ -198,6 +203,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | speed | [The ceiling on one machine is processor time, and it is spread thin](the-ceiling.md) | current |
 | speed | [An interactive payment waits four times for the bucket](the-waits-of-an-interactive-payment.md) | current |
 | speed | [200 nodes on one machine](two-hundred-nodes-on-one-machine.md) | current |
+| speed | [Merges grow to 32 writes, and a lane gets no thread of its own](what-can-leave-the-busiest-lane.md) | current |
 | speed | [What the safeguards cost](what-the-safeguards-cost.md) | current |
 | speed | [A changed page is read once, merges survive a duplicate, and flat programs are not built](where-the-microseconds-go.md) | current |
 | speed | [Sending less for each statement, and writing replies at the owner, gained nothing](forwarding-a-whole-transaction.md) | replaced |
@@ -327,6 +333,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [While the bucket's clock stood still, two vanished nodes kept their databases for two minutes](bug-a-stopped-bucket-clock-kept-dead-nodes.md) | fixed |
 | failover | [A node that woke after it was replaced ran abandoned writes](bug-a-woken-node-ran-abandoned-writes.md) | fixed |
 | failover | [A young node thought that its clock raced, and was slow to complain](bug-a-young-node-thought-its-clock-raced.md) | fixed |
+| failover | [An idle observer excused a peer's slow links](bug-an-idle-observer-excused-slow-links.md) | fixed |
 | failover | [An owner whose creates all got 409 kept its databases](bug-conflicts-keep-a-stuck-owner.md) | fixed |
 | failover | [A cordoned owner hung in a handover, and was never replaced](bug-cordoned-owner-is-never-replaced.md) | fixed |
 | failover | [On a bucket that fails some requests, a stuck node kept its lease](bug-errors-kept-a-judge-from-its-verdict.md) | fixed |
@@ -678,6 +685,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [A repeated backup passed, though its target had lost objects](bug-a-backup-trusted-its-target.md) | fixed |
 | operations | [A canary revoked a role's grants on every database](bug-a-canary-revoked-a-role-everywhere.md) | fixed |
 | operations | [A command could crash as it ended](bug-a-command-crashed-as-it-ended.md) | fixed |
+| operations | [A consumer that had lost commits went on at the promoted standby](bug-a-consumer-of-lost-commits-went-on.md) | fixed |
 | operations | [`import --follow` showed half a payment, in two ways](bug-a-follower-showed-half-a-payment.md) | fixed |
 | operations | [A follower stopped at a bulk update](bug-a-follower-stopped-at-a-bulk-update.md) | fixed |
 | operations | [A grant on a column stopped an import's cutover](bug-a-grant-on-a-column-stopped-an-import.md) | fixed |
@@ -713,10 +721,12 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [Two copies of `migrate` ran a `CONCURRENTLY` file twice](bug-two-migrates-built-an-index-twice.md) | fixed |
 | operations | [After an upgrade, verify called a sound segment damaged](bug-verify-called-a-segment-damaged-after-an-upgrade.md) | fixed |
 | operations | [`verify` failed for history that nobody could read](bug-verify-missed-history-that-nobody-could-read.md) | fixed |
+| speed | [A busy role that fell into debt never got out, and drivers put it there](bug-a-busy-role-never-left-its-debt.md) | fixed |
 | speed | [A late alarm woke a sleeping thread](bug-a-late-alarm-woke-a-sleeping-thread.md) | fixed |
 | speed | [Some writes of a saturated database waited for five seconds](bug-some-writes-of-a-saturated-database-wait.md) | fixed |
 | speed | [A node with more than two threads left a request unanswered for 30 s or more](bug-standby-strands-a-request.md) | fixed |
 | testing | [The storms' limit fell from 30 s to 20 when one of two faults ended](bug-a-fault-that-ended-shortened-the-limit.md) | fixed |
+| testing | [The check of memory measured whatever had a killed node's process id](bug-a-killed-nodes-number-was-measured.md) | fixed |
 | testing | [A storm made a split that it did not declare](bug-a-storm-made-a-split-that-it-did-not-declare.md) | fixed |
 | testing | [A storm split the cluster without telling its checker](bug-a-storm-split-the-cluster-without-saying-so.md) | fixed |
 | testing | [A story took the wait behind a rerun for a lock that a panic had kept](bug-a-story-timed-writes-behind-a-rerun.md) | fixed |
@@ -748,6 +758,8 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [The check of rights, streams and sorted loads](the-check-of-rights-and-streams.md) | done |
 | speed | [Batches, merged writes, patches and GETs, beside 0.2.0](batches-merges-and-gets-beside-the-release.md) | done |
 | speed | [Benchmarks of earlier builds](earlier-benchmarks.md) | done |
+| speed | [Figures of earlier builds](figures-of-earlier-builds.md) | done |
+| speed | [The manual's figures, from one build](figures-of-one-build.md) | done |
 | speed | [What lanes, plans and carried batches gain together](lanes-plans-and-carrying-together.md) | done |
 | speed | [Month-end in format 14 is no slower](month-end-in-format-14.md) | done |
 | speed | [Month-end on 200 nodes, and where a restart of them all waits](month-end-on-200-nodes.md) | done |
@@ -758,6 +770,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | speed | [Steady owners on sixteen machines](steady-owners-on-sixteen-machines.md) | done |
 | speed | [Every run of `suite`: hard cases, and PostgreSQL](suite.md) | done |
 | speed | [Format 12's figures beside 0.1.0](the-figures-of-format-12.md) | done |
+| speed | [The map and plain requests, beside 0.2.0](the-map-and-plain-requests-beside-the-release.md) | done |
 | speed | [What the fixes at the edges cost the month-end run](what-the-edge-fixes-cost.md) | done |
 | speed | [What the fixes since a3d88760 cost](what-the-fixes-cost.md) | done |
 | speed | [Where the time goes at the full size](where-the-time-goes.md) | done |
@@ -798,4 +811,5 @@ Entries keep the words of their day. The code has since taken the ones that data
 | testing | [A check of import, partitions, procedures and the scheduler](the-check-of-import-partitions-and-the-scheduler.md) | done |
 | testing | [The check of packs, the change feed and upgrades](the-check-of-packs-the-feed-and-upgrades.md) | done |
 | testing | [The check of stored code's session, damaged packs and the one deadline](the-check-of-stored-code-and-damaged-packs.md) | done |
+| testing | [The check of upgrades, wrong clocks and foreign keys](the-check-of-upgrades-clocks-and-foreign-keys.md) | done |
 | testing | [The last check](the-last-check.md) | done |

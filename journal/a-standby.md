@@ -18,7 +18,7 @@ With `backup` in a loop, a drill lost 2,184 acknowledged payments at 400 tx/s, s
 None of the others was built. The feed's gathering is now generic over what is taken from a change, so both share its rules and its mistakes.
 
 The design had each owner read sixteen objects for itself. Instead the first node in line reads a window and calls the owners. Then nobody has to collect each group's progress, and a takeover is only a retry.
-The shipper likewise asks one node of the primary, which knows the routes and who has failed. Both put all the deltas through one node. That suits 20 MB/s, and would have to be split by ranges of groups for a million tx/s.
+The shipper likewise asks one node of the primary, which knows the routes and who has failed. Both put all the deltas through one node, but for a shipper that is [catching up](drilling-a-standby.md). That suits month-end, and would have to be split by ranges of groups for a million tx/s.
 
 ## Which groups exist
 
@@ -63,7 +63,7 @@ Real processes of a development build, on a machine with a load of 70 to 85 on 3
 | After 44 s without a shipper | Shipped 7 s after its start, and applied after 11 |
 | From `promote --force` to its end, and to a first write | 6.5 and 7.3 s |
 
-Nothing has been measured at 60,000 tx/s.
+[Later drills](drilling-a-standby.md) were at higher rates.
 
 ## How it meets the rest
 
@@ -74,7 +74,7 @@ Nothing has been measured at 60,000 tx/s.
 | The past and expiry | History begins at the seed. The retention comes with each window |
 | Erasure | Drops expire. A standby may clear no page, so it purges only a database in which the primary has left none to clear. The manual says to seed again |
 | Copies and backups | See above. A standby is refused as a source, since its present may hold half a payment |
-| The feed | Rows go with their deltas. A position between the last shipped moment and the promotion gets 55000. The fleet's slots are lost |
+| The feed | Rows go with their deltas. A position among the lost commits [gets 55000](bug-a-consumer-of-lost-commits-went-on.md). The fleet's slots are lost |
 | Memory | An owner's part of a window is bounded, and applying waits for room as writers do. A staged change is held whole, as in a takeover |
 | Failover | Both clusters have storms at once |
 | A rolling upgrade | `ship` refuses a source before format 14 |

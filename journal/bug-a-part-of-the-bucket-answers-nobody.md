@@ -21,6 +21,14 @@ So the cure is a replicated store on top of the bucket, on servers that the buck
 
 **If the owner lives,** it has the state, and could store snapshots elsewhere. But its unanswered batches may have landed, with prepares in them, so a handover waits for the log to settle. A handover that disowns them is not built.
 
+**If the server is full, and refuses writes but answers reads,** the data can be had. What is missing is the seal, which is the only way to end a log.
+
+- A dead owner cannot be told from a paused one. That one may wake after the server has room again, store two objects, and acknowledge a commit that its successor never saw.
+  A bar under another prefix would stop it only if every commit then waited for a GET of that bar, which is one more round trip of 20 to 80 ms for each write.
+- A living owner could end its own log. It would stop acknowledging, and store under another prefix that it has. Successors could then take free positions for seals.
+  We did not build that. Recovery, its check for lost objects, `verify` and the collector all rely on every position up to the end being taken, and two successors on reading the same batches. A late PUT would break both.
+  Nor would it end the outage: the takeover also creates a truncation point, segments, a fence and a lease for each group, and the full server has its share of those keys.
+
 The test is `known_bug_a_log_on_a_dead_server_keeps_its_databases_out`.
 
 ## The heartbeats
@@ -29,6 +37,8 @@ While every request under `nodes/` fails, survivors take a dead node's databases
 
 Joining cannot skip that folder. A node that peers cannot list passes for gone, and one that has not listed the time marks could stamp a write within a moment that a client has been told.
 A second folder would be a change of format, in which every join and every `now()` needs both or a majority of three. It is not built.
+
+That holds too if the folder can still be listed. The newcomer could then read the time marks, but its own heartbeat is what upgrades, fences and `now()` find it by.
 
 Peers cannot vouch for a newcomer either. If they then died, and the folder came back, a fresh node would find no trace of it, and tell the time without it. `SELECT now()` is refused for the same reason: its mark must be where every later node looks.
 Running nodes [no longer need the folder](bug-throttled-heartbeats-hid-the-dead.md) to tell the dead from the living.

@@ -42,4 +42,15 @@ We first blamed the GETs of the fence, which were new. At 80 requests a second, 
 
 In seed 56 the node also took 7 s to learn its speed, and its trials filled the queue meanwhile. That has not changed.
 
+**The vote deadline was a cause too.** After the next deal, seeds 124 and 156 failed. The racing node's longest deadline, 6 s by its clock, was 400 ms. Once the queue was longer, each of its payments aborted, and their retries kept its peers' logs busy.
+We had measured that cap only at 80 requests a second, where much else fails. A deadline that has reached the cap now stretches with the clock's speed, up to four times. So a slow clock at the bucket changes nothing unless its requests take most of a second too.
+
+| Change | Seeds that fail of 200, at 100 requests a second | Of 160, at 90 |
+|---|---|---|
+| None | 2 | 6 |
+| A trial's key has one delete under way at a time, and a racing node pauses longer between suspects. Not kept | 1 | 5 |
+| **The deadline stretches** | 0 | 0 |
+
+At 80, 14 of 72 still fail. A sequencer that races still drops waiting proposals by the unstretched cap, which costs only time.
+
 **Tests.** The story `a_clock_races_over_a_scarce_bucket`, at 150, `a_racing_clock_does_not_flood_a_bucket_of_100_requests_a_second`, and `trials_do_not_pile_up_in_the_buckets_queue`.

@@ -23,6 +23,8 @@ If every node comes back under a new id, recovery begins up to a second later. A
 
 ## What is left
 
+[Logins now wait for the takeovers](opening-databases-before-logins.md), which has ended most of these refusals. The figures below are from before that.
+
 - **Holding answers back only halves the refusals** in its test: 9 to 417 of 900 over 30 seeds, where there were 341 to 571 over ten. A takeover whose client has been refused stays in the queue, but no longer counts as a wait, which may be why.
 - **`twice`.** The queue was 20 s long, and 276 tries were refused, all within 12 s of the first kill. The nodes that we looked at had a queue of 4 s, two of them behind 19 and 29 MB of a busy node's log. Two databases had no other transaction until after 30 s.
 - **The busiest databases get no snapshot while the load catches up,** or none that ends. In the third round one node read over 130 MB of log, and its takeovers waited for up to 11 s. Letting the small ones pass would not shorten the longest wait, since the node has the same bytes to read.

@@ -17,4 +17,15 @@ Doubling alone would need a long cap to relieve the server, and an outage would 
 **Cost.** A transfer that is lost twice or more can wait up to 5 s for each further copy. The server still gets two attempts at each upload.
 
 **Tests.** In `copies_of_uploads_do_not_keep_a_slow_server_overloaded`, 30 s of uploads left their server 286 s of copies, and now leave under 45. `uploads_that_were_lost_twice_follow_the_first_copy_that_gets_through` bounds the cost.
-Both are in `bucket/tests/scheduler.rs`. The load of 4 TB has not been run again.
+Both are in `bucket/tests/scheduler.rs`.
+## It came back
+
+In [the next load](where-the-time-goes.md#what-failed), a server received 9.9 GB to store 2.5. By our reading, the wait before a copy was at most 15 s however long uploads to that server were taking, and a late one was forgotten after 15 s.
+One copy in 5 s from each of fifty nodes, at 8 MB, is also more than such a server carries.
+
+**Second fix.** A transfer that ends late on its first attempt shows how far behind its server is. Bulk transfers to that prefix then get no copy for twice as long, or for as long as the narrowest link would take if that is less: `bucket/src/flow/patience.rs`.
+A prompt transfer to the prefix ends that. So an upload that is really lost, on a server that was a minute behind, can wait two minutes. Logs, reads and takeovers are not affected.
+
+In `a_server_that_is_far_behind_gets_each_upload_once`, an upload behind 40 s of others' work was sent seven times, and is now sent once.
+
+**What is left.** A node's first uploads to such a server are still copied, until one has ended. The load of 4 TB has not been run again.

@@ -10,5 +10,7 @@ A node is out for ten minutes, but a machine's lateness changes by the minute. W
 
 **Why no test saw it.** The planner's cases and the stories have a few late nodes that stay late. On sixteen machines there were no spares, and the data fitted in memory.
 
-**What has been done.** Since `ee0e29a0`, spares replace late owners at most once a minute, and not once more nodes are struck off than own. That has not met real machines, and the 40 are still a floor.
-[Asking for only 16 owners](where-the-time-goes.md#what-failed) did not help.
+**What has been done.** [A node that has recovered now comes back](the-map-against-hashing.md), and takes a late owner's place before a spare does. On 64 nodes with 40 owners, at most 11 were struck off at once, where all 24 spares had been.
+[Asking for only 16 owners](where-the-time-goes.md#what-failed) had not helped.
+
+**What is left.** Databases still move whenever a host stalls, and that run's p99 was 1.4 s at 60,000 tx/s, against 0.8 s before. From 180,000 tx/s, locks can jam after a move, and the cluster then falls behind. The 4 TB have not been run again.

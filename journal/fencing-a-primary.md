@@ -42,7 +42,7 @@ Real processes of a development build, on 32 cores with a load of 65 to 135. Mon
 | After ten minutes without a shipper, under the same load | Shipped in 43 s and applied in 48, which is 13 times real time |
 | `promote --fence`, under that load | 17.4 s, of which the primary served for the first 7 |
 
-In the simulator, with three databases and the same distance, it took 10.1 to 10.9 s on three seeds, and no cluster took writes for 7.1 to 8.6 s. Nothing has been measured at 60,000 tx/s.
+In the simulator, with three databases and the same distance, it took 10.1 to 10.9 s on three seeds, and no cluster took writes for 7.1 to 8.6 s.
 
 ## How it meets the rest
 
@@ -59,6 +59,5 @@ In the simulator, with three databases and the same distance, it took 10.1 to 10
 ## What is left
 
 - The way back copies every database. After a fenced promotion both sides are equal, so the old bucket could follow as it is. That needs windows and a gap for each generation.
-- The 5% of processor time, and every figure at 60,000 tx/s, need a quiet machine or a cluster. All deltas still pass through one node on each side.
-- `chaos --standby` has no forced promotion, and does not harm the standby's nodes while the primary's are harmed. Only the simulator does.
+- [The drills](drilling-a-standby.md#what-is-left) have the rest.
 - Between a forced promotion and the fence, both clusters can take writes. Two buckets have no common referee.

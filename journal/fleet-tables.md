@@ -31,9 +31,32 @@ Eight nodes of a test build with 4 threads each, and a bucket of 20 to 80 ms. Th
 | A node is killed 0.25 s after the client starts | 5 s later | The same answer, 2.0 and 1.3 s later than the sum before. In a third run it owned the reader's database, whose login got 40001 |
 | All are closed, and the caches are empty | A million in 60 s, with 256 MiB a node | 8.6 s, and then 6.0 and 5.7. None was opened, and a node's peak grew by 110 MB at most. At that pace a million would take 140 s, which is a miss |
 
+## Closed databases
+
+An owner read 16 groups at a time, and 16 databases of each. With 20,000 merchants a group has five, so 80 were in flight, and the pace depended on the size of the groups. Now one pool of 512 images serves all groups.
+`scale across --measure closed --merchants 20000`, on eight nodes of a test build, while other work kept the 32 cores at a load of 95 to 115:
+
+| | Three sums | Requests for each | Growth of a node's peak |
+|---|---|---|---|
+| Before | 10.7, 12.3 and 8.4 s | 1.14 | 59 MiB |
+| After | 4.5, 2.6 and 2.9 s | 1.09 | 86 MiB |
+
+The two were not run alternately, and the load makes both slow. Nobody has summed a million.
+
+## Apache Superset
+
+Version 6.1 connected, listed, described and charted a fleet table with no change. But we had tried it on 120 rows. On 900,000 its half-hour grain ran out of memory:
+the parser has forms of its own for `floor`, `ceil` and `position`, which were not known to be portable, so each part grouped by the bare timestamp. Its series limit and its virtual datasets still fetch rows.
+
+## `query`
+
+A fleet table could not stand in for its statement. That may join or limit within each database, gives a row for an empty table's sum, and must work at a moment before any fleet table was defined.
+So `EXECUTE 'query' ON DATABASES` makes the client's query the part, with no merge and no rest, and the owners' side is unchanged. It gives every answer or none.
+The logins stay, for stored settings, lesser roles, large results and naming the databases that fail. So nothing could be deleted.
+
 ## Left out
 
 - Views and materialized views over a fleet table, and writes that read one.
 - Joins at the owners, and a limit on groups. Both fetch rows, up to 16 MiB.
-- Rows in windows, without which `query` cannot become a client of this.
+- Rows in windows, without which `query` goes back to logins beyond 16 MiB.
 - Spare nodes do not help an owner that has a million closed databases.

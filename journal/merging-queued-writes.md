@@ -2,7 +2,7 @@
 
 Kind: decision. Area: speed. Status: current.
 
-Merges have since come to [survive a duplicate key, and to take writes with a write rate](where-the-microseconds-go.md).
+Merges have since come to [survive a duplicate key, and to take writes with a write rate](where-the-microseconds-go.md). They [take up to 32](what-can-leave-the-busiest-lane.md), and the goal is met.
 
 ## The problem
 

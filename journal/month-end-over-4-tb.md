@@ -16,7 +16,7 @@ They were written before the machines were borrowed. One machine has neither the
 ## The runs
 
 There were 256 virtual machines: 50 of 8 cores with four nodes each, 190 for the bucket, of which all but one had one core, and 16 of 5 cores for the generators. They took 775 core-hours.
-[The manual](../docs/performance.md#200-nodes-over-4-tb) has the command and the tables. Both builds were `--release`:
+[Another entry](figures-of-earlier-builds.md#200-nodes-over-4-tb) has the command and the tables. Both builds were `--release`:
 
 - **The first** was `adc1d894` with the fixes to listings and to slow PUTs that are below. Its recorded profile was an old one.
 - **The second** was a draft of `6f5a59c7`. It also [sends prepares early](sending-prepares-early.md), has a fresh profile, and judges failures sooner.

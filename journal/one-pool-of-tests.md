@@ -37,7 +37,22 @@ The goal became 30 minutes. Sixty seeds of the storm, with three builds run at o
 
 `./test` now builds at level 2 without line tables, and starts the long storms while the mistakes are being built. The simulator also looks at its timers only when one may be due. That took about 5% of its profile, and we did not time the change alone.
 
-**The goal is not shown, and is probably missed.** No whole run has had the machine to itself. Level 2 raised the build from 77 minutes of processor time to 134, the latter beside sweeps.
+**The goal is missed.** Level 2 raised the build from 77 minutes of processor time to 134, the latter beside sweeps.
 
 **What went wrong.** At level 1 crates share generic code, and at level 2 they do not. Five programs each compiled every story or a whole node again, for over two minutes, because `STORIES` was a constant and `restore` an `async fn`.
 The 93 test programs have not been joined. `./test merge` and `--profile quick` have not been timed.
+
+## What stands between 40 minutes and 30
+
+With the machine to itself, a whole run took 40 minutes: 4 to build, 4 more until the mistakes were built, 30 for the pool, and 1.5 for the recovery times. The storms keep every core busy from the fourth minute, so only less work can shorten it.
+
+These are minutes of processor time at level 1, on a busy machine. They are scaled from six seeds of each long storm, and one of each story.
+
+| Part | Minutes | |
+|---|---:|---|
+| The long storms | 890 | `storm` has 186, and `storm_with_chores` and `storm_of_delays` 93 each |
+| Every story | Under 490 | That counts 60 seeds for each of 455. The costliest have only 16 |
+
+A quarter of that would have to go. By call graph, a seed of `storm` spends 13% in the simulator's executor and clocks, 6% in sessions, 5% in peers' calls, and under 5% in each other module.
+A perfect executor would save under four minutes, so we left it. A recorded profile might save more, but it needs two further builds in each run, or a second profile to keep up to date. We did not try it.
+Fewer seeds would meet the goal, and would drop what it says to keep.

@@ -31,7 +31,7 @@ A kill needs no verdict, so its row shows the second by itself. Only the third a
 
 ## At full size
 
-[The manual](../docs/performance.md#one-failure) has each run of fbc0840f. They were not alternated with an older build, and the machine's processors waited for its host in the third round, and in the second run of 200 nodes.
+[Another entry](figures-of-earlier-builds.md#one-failure) has each run of fbc0840f. They were not alternated with an older build, and the machine's processors waited for its host in the third round, and in the second run of 200 nodes.
 We drew the plot from the reports' timelines, rounded to 1% of the rate and to 10 ms.
 
 **We expected 2.5 s for a paused sequencer, and got 2.7, 3.0 and 3.2.** Refusals fell to under 5 ms, which is still far more than one hop should take. We suspect the generator, which handles them all, but did not measure it.

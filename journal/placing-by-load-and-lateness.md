@@ -105,3 +105,13 @@ The first three are calculated or simulated, and the last is what the sixteen ma
 
 As [the map](the-map-of-owners.md#what-it-meets) does, since groups still move by the same handover. The rival maps of every storm now have places, late nodes and an order at random, and `storm_of_maps` has a node that keeps stalling.
 Before format 14 is active there is no map, ranks are as the last release has them, and a group that one of its nodes moved for load stays.
+
+## The goals that need no machines
+
+These are runs of `sim forecast` on e8630075, with the bucket at 20-80 ms.
+
+| Case | Flags | Result | Goal |
+|---|---|---|---|
+| One of 8 nodes stops for 200 ms in every second | `--nodes 8 --rate 4000 --merchants 2000 --seconds 14 --fault stall`, seeds 1 to 3 | The others' p99 was under 200 ms after 5, 4 and 3 s | 10 s |
+| The load rises tenfold, to over four times what its one owner can do | `--nodes 24 --owners 1 --rate 4000 --rises 10 --work-micros 1000 --merchants 2000 --seconds 25`, seeds 1 and 2 | The p99 was back for those who came after 10 and 8 s. The first waited for up to 8 s | 15 s |
+| Three nodes at 200 tx/s | `--seconds 60 --owners 1` | $845 a month, and **$996** with `--latency s3`, whose reads are confirmed by GET | $900 |

@@ -18,6 +18,7 @@ A session that asks is answered from the tip. A writer's COMMIT needed no change
 | An error of the session's own, such as bad syntax | Keep the transaction until its ROLLBACK, or prove it first | First, so that its locks end with the error, as in PostgreSQL. If that fails, the ROLLBACK gets 40001 |
 
 **Rights are never provisional.** The design did not mention them. A role could have read by a grant that was then aborted, or for ever at a replaced owner. So a step is withheld if its version's definitions or rights differ from the settled ones, or it has row security and has not settled.
+At first that left out views and `SECURITY DEFINER` functions, which hide rows as a policy does: one that went by `current_user` showed a role a row that a lost write had meant to give it. They now count as row security, unless the role owns them or may read every table anyway (`a_lent_row_is_never_provisional`). To ask whether the statement itself had borrowed rights would make fewer wait, but each path through stored code would have had to report it.
 A role that is no superuser also needs a confirmation of the last 2 s, as any open transaction does. One serves the whole node, and the next is asked for after a second. A read lease would have done too, but makes every takeover of that node wait.
 
 ## Figures
@@ -35,6 +36,15 @@ Three nodes on the simulator's clock, with a bucket of 20-80 ms and clients that
 
 On `dev` with three nodes and eight psycopg clients, each setting ran for 8 s, three times in turn. It was a dev build on a machine with three times as much work as cores, which keeps each transaction open for longer.
 The pair made 5.6 to 5.9 commits a second by default, and **47 to 50** with provisional answers. Of the tries that count and insert, 91% were refused by default, and **49 to 53%** with them, at 58 to 63 commits a second. The balances and the numbers were right.
+
+A release build (e8630075) on the same busy machine made 53 and 54 commits a second, in two runs of 8 s, and 105 with sixteen clients. So the 19 ms between commits is not a turn at the row. It is one client's 150 ms, shared among eight:
+
+| Mean ms | `BEGIN` | The first lock | The second | Two updates | `COMMIT` |
+|---|---|---|---|---|---|
+| One client | 0.2 | 0.3 | 0.5 | 0.8 | 126 |
+| Eight | 0.5 | 2.1 | 0.5 | 0.8 | 147 |
+
+Eight clients need a cycle of 119 ms for 67 a second, which is less than a lone client's COMMIT, and 80 ms for 100. Only a commit with one write to the bucket in place of two could give that.
 
 What each change gave the clients that count, on one seed:
 
@@ -70,6 +80,5 @@ Hurrying did nothing for the payments. It costs PUTs only where provisional sess
 ## What is left
 
 - A handover fails a provisional transaction that it would not fail by default. A new pin could be taken at the tip, if every step were compared there before anything could prove it.
-- A view that hides rows by `current_user` is not treated as row security is. It can show a role a row that a failed COMMIT had meant to give it.
 - `bench --interactive --answers provisional` has not been run at 30,000 tx/s, and the simulator leaves out the time that work takes. By default, payments still miss their goal.
-- `chaos` and the audit in Python have no provisional sessions.
+- The audit in Python has no provisional sessions.

@@ -3,6 +3,7 @@
 Kind: bug. Area: failover. Status: open.
 
 **`scale restart` still breaks promise 5,** in the rounds `twice` and `slow`, and on one partition. Its bucket carries 200 MB/s for 10 GB. A fraction of its size scales nodes, databases, data, rate, askers, bandwidth and connections alike.
+[The latest runs](opening-databases-before-logins.md#at-half-size) keep it at half size, and the full size has yet to be run on that code. What follows is older.
 All runs had `--warm-up 130s` and one of [these release builds](month-end-over-4-tb.md#the-runs). Every audit that was reached balanced.
 
 | Size | Build and machine | Round | All had answered (s) | Longest outage (s) | Given up | Caught up (s) |

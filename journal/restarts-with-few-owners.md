@@ -59,7 +59,4 @@ Seeds whose first round had not caught up in 75 s have no second. Three nodes ar
 
 ## What is left
 
-- **`twice` has one or two seconds of margin, and missed in one run of three.** So [the bug](restarts-on-a-narrow-bucket.md) stays open. To try: let connections in when most logs are recovered, or read directories and manifests during recovery.
-- The queue is what remains, and opening every database is bound by bytes: about 400 MB of segments and manifests at half size, of which the slow server carries a sixth at 10 MB/s.
-- A log on a full server should stop hedging, and stop checking its fence.
-- The full size has not been run on this build.
+[A later entry](opening-databases-before-logins.md) opens the databases while connections wait, and has what is left. A log on a full server still hedges, and checks its fence.

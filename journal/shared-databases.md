@@ -83,7 +83,7 @@ Four rules have their mistakes only in the model: the listing after giving has s
 ## What is left
 
 - A write that reads a copy takes about 0.35 ms more of processor time, in a test build. It is scanned again at every run, and does not take the express path. An open transaction still asks its home for its tables.
-- Nobody has run django-tenants on a shared database, or measured one at month-end's full rate.
+- `scale across --measure shared-reads` at 1,000 tx/s took 650 µs for each transaction, where plain month-end took 410, in a test build. Its profile is flat: scanning is 2%, and copying and allocating 17%. Nothing short of the express path would gain much.
 - A change sends the whole database again. Sending its pages that differ would allow a larger one.
 - A statement that reads only the shared database, and names it, goes to its owner, and makes a writing transaction a payment.
-- Foreign keys, functions and views that refer to a shared table are refused.
+- Functions and views that refer to a shared table are refused. [Foreign keys](foreign-keys-to-other-databases.md) use no copy.

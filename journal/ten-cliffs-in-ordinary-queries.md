@@ -25,15 +25,15 @@ Independent tests, run by models, found everyday shapes that took hundreds of ti
 
 ## A generator of such shapes
 
-`answers/work.rs` puts filters, joins, annotations and endings together, and gives each statement a budget of steps from the rows that PostgreSQL's plan handles. The budget is coarse: it finds a scan in place of a lookup, and a quadratic join, but not a factor of ten. No answer differed. Of its first 500 statements, 15 were over, in four kinds:
+`answers/work.rs` puts filters, joins, annotations and endings together, and gives each statement a budget of steps from the rows that PostgreSQL's plan handles. The budget was coarse: it found a scan in place of a lookup, and a quadratic join, but not a factor of ten. No answer differed. Of its first 500 statements, 15 were over, in four kinds:
 
 | Kind | Now |
 |---|---|
 | `EXISTS` over a join in which an index finds a few rows | Those rows' keys become a condition on the outer table, as they already did for one table |
-| A left join to a summary, ordered, grouped or made distinct by the outer key and more. It took 6 s for 15,000 rows | SQLite takes any summary to have 100 rows, and scanned it for each row to spare a sort. It is now joined to two rows that SQLite takes for 625. Hiding the key with `+` did nothing, since the scan still spared a part of the sort. A summary in a `WITH` is not helped |
+| A left join to a summary, ordered, grouped or made distinct by the outer key and more. It took 6 s for 15,000 rows | SQLite takes any summary to have 100 rows, and scanned it for each row to spare a sort. It is now joined to two rows that SQLite takes for 625. Hiding the key with `+` did nothing, since the scan still spared a part of the sort. |
 | A summary that is joined to a few rows | Their keys go into it, if `=` or `IN` finds them |
-| A left join that nothing reads, which PostgreSQL removes | Open, and the commonest of what is left. It needs a proof that the join's keys are unique |
+| A left join that nothing reads, which PostgreSQL removes | It is dropped |
 
-The rest of what is left is PostgreSQL stopping early under a `LIMIT`, where we build an index or a summary first.
+[A later entry](more-cliffs-in-what-orms-send.md) has a finer budget, more shapes, and what is left.
 
 **Tests.** `sql/tests/engine/cliffs.rs` counts steps, and `answers/cases/shortcuts.sql` compares answers, with NULLs and outer joins.

@@ -75,4 +75,4 @@ First locks would, at any round trip over 5 ms. [The other limits](placing-by-lo
 
 - Model the shared hold, and try it under `--starved`.
 - Save hops. A gateway could send a payment to its first lock, votes could go straight to the sequencer, and the decision straight to the gateway.
-- Run sixteen machines again. None of this has met them.
+- [On sixteen machines](the-map-against-hashing.md) first locks still jammed, from 180,000 tx/s on eight owners.

@@ -35,4 +35,4 @@ The scripts of the stale read and of the timeout pass on 9ff8e8ca. The manual no
 
 - `pg_stat_statements` shows a join as its parts, with rows such as `-- look up` and names such as `pg_brought_1`.
 - One run without failures had a 40P01 although its clients took rows in one order. Its deferred triggers lock out of that order, and two runs without them had none. It was not traced.
-- Not tried: an upgrade from 0.2.0, clocks that are wrong, drills, slots at a promoted standby, and distant buckets.
+- Distant buckets were not tried. [A later check](the-check-of-upgrades-clocks-and-foreign-keys.md) has an upgrade from 0.2.0, wrong clocks, drills, and slots at a promoted standby.

@@ -8,7 +8,7 @@ A reader who wrote none of the code tried the SQL that is new since 988e4478, on
 
 | What happened | Cause | Fix |
 |---|---|---|
-| A demoted or dropped owner's views and definer functions kept its rights | The database judged by its note of the owner | `front/src/roles/lenders.rs`. See below |
+| A demoted or dropped owner's views and definer functions kept its rights | The database judged by its note of the owner | `front/src/roles/definers.rs`. See below |
 | Anyone could call an imported definer function, with the importer's rights. An imported view escaped the policies that had bound its owner | `import` leaves owners and privileges behind | It revokes `EXECUTE` from `PUBLIC`, makes such a view `security_invoker`, and refuses such a materialized view |
 | A role with `UPDATE (n)` read the whole row in "Failing row contains" | An update in place meets its error in a call from SQLite. That error replaced the censored one afterwards | Both are censored |
 | A role with `SELECT` and without `CREATE` could not read the past, or use `query` or a shared snapshot: 42883 | The session asked about row security through a function whose name the binder hides. No test had such a role | The function has another name |

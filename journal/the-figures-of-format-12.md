@@ -3,7 +3,7 @@
 Kind: check. Area: speed. Status: done.
 
 Release builds of 83518944 and cfc97ab0 ran alternately, three times each, on a virtual machine of 32 cores. The host withheld processors in the first run of each.
-**We lost the third run's figures for cfc97ab0,** by printing more than we kept, so it has two. Every answer that we kept was right. [Performance](../docs/performance.md) has the commands.
+**We lost the third run's figures for cfc97ab0,** by printing more than we kept, so it has two. Every answer that we kept was right. [Another entry](figures-of-earlier-builds.md) has the commands.
 
 | Offered | 83518944: payments' p99 (ms) | Nodes' µs | cfc97ab0: payments' p99 (ms) | Nodes' µs |
 |---|---|---|---|---|

@@ -58,5 +58,5 @@ A backup holds no map. Memory is one of its inputs. Failover has `spares_take_ov
 ## Not done
 
 - Spares are cold, and frames do not carry the map's number. A node learns of a new map from a notice, or from its next listing.
-- The thresholds have not met real machines, and `chaos` has no changing map.
+- [Gateways still dial every node](the-map-against-hashing.md#gateways-still-dial-every-node).
 - Adding nodes before a peak does not add owners. The load does, two and a half times in each step.

@@ -97,7 +97,5 @@ The patches meet [what they did](patches-that-move-cells.md), and merges [what t
 
 ## What is left
 
-- **The goals of 115 µs, 200,000 tx/s and 400 µs for an interactive transaction are missed,** and no release build has been timed on one database. Nothing that is left is worth more than 4% by itself. The gap to the prototype needs a path with fewer duties, and not a quicker one with the same.
-- A brief turn is charged by the clock. On a starved machine a merchant's sessions seem to fall into debt for time in which they did not run, and then leave the plain path. Most requests of the role for a thousand merchants had left it. We have not proved the cause.
-- A plain statement's limits and privileges are looked up by name for each statement, which is 1% under a merchant's role.
-- A page's checksum takes 14,000 of an invoice's instructions, with SSE2. A library that chooses its instructions at run time would halve that.
+- **The goals of 115 µs, 200,000 tx/s and 400 µs for an interactive transaction are missed.** Nothing that is left is worth more than 4% by itself. The gap to the prototype needs a path with fewer duties, and not a quicker one with the same.
+- One database has since [met its goal](what-can-leave-the-busiest-lane.md), where there is a newer account of its lane and of interactive transactions. The seconds in a role's p99 [had three causes](bug-a-busy-role-never-left-its-debt.md), which are fixed.

@@ -16,7 +16,7 @@ They were written before any machine was borrowed. One machine has neither the d
 ## The machines
 
 The 200 nodes shared 50 virtual machines of 8 cores. The bucket had 181, all but one of one core, and the generators 8 of 4. Tunnels carry their traffic, on their own cores.
-[The manual](../docs/performance.md#on-many-machines) has the command. The live tables had uuid keys. The old invoices, which are nearly all of the 4.06 TB, always have integer keys.
+[Another entry](figures-of-earlier-builds.md#on-many-machines) has the command. The live tables had uuid keys. The old invoices, which are nearly all of the 4.06 TB, always have integer keys.
 
 All builds were `--release`, with a stale compiler profile. The load ran on 50 nodes of `e9725892`. The stages ran once, on a draft of `891157eb` that also wakes all of a lock's brief waiters.
 We deleted the map before them, and warmed up for 40 s at 15,000 tx/s and 30 s at 60,000. `fleet --report` printed the figures, from `/proc` and the nodes' metrics.
@@ -98,7 +98,7 @@ Owners were added in the stage of 120,000, and 39,000 payments aborted in it.
 
 ## What is left
 
-1. Run the ten minutes on `ee0e29a0`, which replaces late owners far less often, and has not met real machines. Run them also with no striking off at all, since a move may cost more than it saves when the data is beyond the caches. Then the kill, the restart and the higher rates mean something.
+1. Run the ten minutes again, now that [late nodes come back](the-map-against-hashing.md). Run them also with no striking off at all, since a move may cost more than it saves when the data is beyond the caches. Then the kill, the restart and the higher rates mean something.
 2. On these hosts no machine stays steady for ten minutes. So a payment must stop waiting for the slowest owner: a first lock is held for a round trip, and a decision waits for all that it builds on.
 3. Let a node send fewer bulk uploads to a slow part of the bucket.
 4. Give the old invoices uuid keys too.

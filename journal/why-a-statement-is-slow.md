@@ -19,11 +19,17 @@ A COMMIT that comes alone had no row, though an ORM spends most of its time ther
 **What a statement is doing now** is asked of all nodes, like its locks. Owners note only what is slow anyway: a fetch, a run on a thread of its own, and a wait behind a slow writer.
 A statement that has been sent, and that no owner has noted, is shown as waiting for the bucket. The session copies its database's name beside the query's text, under the lock that it takes for that.
 
+**A long scan waits for its pages on its own thread,** so the one place where such a thread blocks now says so, and adds up the time. Before, that time came from the database's sum of misses, which leaves out waits for pages that are already being read ahead: a scan of 13 s showed 1.4 s for pages and 11.6 s for the bucket.
+
+That showed another fault, since the waits then came to more than the total. A plain request that took over 3 s was read a second time, and its time began again.
+
+**A statement of several databases** was shown as its look-ups, parts and rest. Its session now keeps the client's text until the rest is sent, and gives it the time of all the pieces.
+
 **Who sees what.** Both views go by the login role, as before. An owner gives only a process and a kind of wait, and the name comes from the session's own node. Neither is passed to a query that runs in a database, where a merchant's functions could see it.
 In format 13 nothing is marked or asked, and the new columns are zero or NULL.
 
 ## What is left
 
-- A long scan waits for its pages on its own thread. `pg_stat_statements` counts that, but `pg_stat_activity` shows it as running.
+- A read that a shared database's copy answers alone is not counted.
 - A payment that is run again after an abort tells only of its last run, and a failed statement is not counted.
-- `EXPLAIN ANALYZE` has the rows of each scan in all four formats, and none for a sort or a join.
+- `EXPLAIN ANALYZE` has no count [for a few steps](counting-each-scans-rows.md).

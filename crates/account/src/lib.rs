@@ -91,6 +91,9 @@ struct Tally {
     ceiling: Cell<isize>,
     #[cfg(debug_assertions)]
     peak: Cell<isize>,
+    /// See [`likely_steps`].
+    #[cfg(debug_assertions)]
+    likely: Cell<i64>,
 }
 
 /// The part that only a review needs.
@@ -112,6 +115,8 @@ thread_local! {
             ceiling: Cell::new(isize::MAX),
             #[cfg(debug_assertions)]
             peak: Cell::new(0),
+            #[cfg(debug_assertions)]
+            likely: Cell::new(0),
         }
     };
     static LEDGER: RefCell<Option<Ledger>> = const { RefCell::new(None) };
@@ -158,6 +163,14 @@ pub fn spend(steps: usize) -> Result<(), Refusal> {
         credit < 0 || tally.held.get() > tally.ceiling.get()
     });
     if is_due { review_with(0) } else { Ok(()) }
+}
+
+/// Pays for work that seldom takes more than so many steps, but could take `times` as many.
+#[inline]
+pub fn spend_up_to(steps: usize, times: usize) -> Result<(), Refusal> {
+    #[cfg(debug_assertions)]
+    TALLY.with(|tally| tally.likely.update(|sum| sum.wrapping_sub((steps * (times - 1)) as i64)));
+    spend(steps * times)
 }
 
 /// Pays for work that must go on regardless. A refusal comes with the next request.
@@ -255,6 +268,13 @@ pub fn peak_bytes() -> usize {
     TALLY.with(|tally| tally.peak.get().unsigned_abs())
 }
 
+/// The steps of all this thread's runs, less what was [only feared](spend_up_to). For tests, which take
+/// the difference across a run.
+#[cfg(debug_assertions)]
+pub fn likely_steps() -> i64 {
+    TALLY.with(|tally| tally.likely.get())
+}
+
 /// For loops that have no way to return an error.
 pub trait Metered: Iterator + Sized {
     /// Spends a step on each item, and ends early once the account has refused.
@@ -321,6 +341,8 @@ impl Ledger {
         } else if self.terms.stop.as_ref().is_some_and(|stop| stop.load(Ordering::Relaxed)) {
             return Err(Refusal::Stopped);
         }
+        #[cfg(debug_assertions)]
+        tally.likely.update(|sum| sum.wrapping_add(self.granted.wrapping_sub(tally.credit.get())));
         let Some(left) = &mut self.terms.steps else { return Ok(i64::MAX) };
         *left = left.checked_sub(self.granted.abs_diff(tally.credit.get())).ok_or(Refusal::Budget)?;
         Ok(i64::try_from(*left).unwrap_or(i64::MAX))

@@ -92,6 +92,11 @@ impl Bucket {
         self.scheduler.state().timing.clock_gain = speed.saturating_sub(1);
     }
 
+    /// What was last [noted](Self::note_clock_speed), or 1.
+    pub fn clock_speed(&self) -> u32 {
+        1 + self.scheduler.state().timing.clock_gain
+    }
+
     /// A handle whose requests are of this class, and go in the order in which they are made.
     pub fn for_class(&self, class: Class) -> Self {
         Self { class, rank: u64::MAX, ..self.clone() }

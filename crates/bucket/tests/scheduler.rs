@@ -479,6 +479,29 @@ async fn copies_of_uploads_do_not_keep_a_slow_server_overloaded() {
     assert!(backlog < 45 * SECOND, "30 s of uploads have left {backlog:?} of copies");
 }
 
+/// Other nodes keep a minute's work before each of our uploads. Only the first has nothing to go by.
+#[tokio::test(start_paused = true)]
+async fn a_server_that_is_far_behind_gets_each_upload_once() {
+    let (host, bucket, link) = finite(Link { slow_server: Some(1), ..Link::default() });
+    let bucket = bucket.for_class(Class::Bulk);
+    let _others = flood(bucket.clone(), 2, "key", 8 * MEGABYTE);
+    host.sleep(5 * SECOND).await;
+    let attempts_behind = async |backlog: Duration| {
+        let began = host.now() + backlog;
+        link.lock().slow_server_busy_until = began;
+        bucket.put("slow", vec![0; 8 * MEGABYTE].into()).await;
+        (link.lock().slow_server_busy_until - began).as_secs()
+    };
+    attempts_behind(40 * SECOND).await;
+    for backlog in [40, 60, 100, 60] {
+        assert_eq!(attempts_behind(backlog * SECOND).await, 1, "behind {backlog} s");
+    }
+    // Once it is prompt again, an upload that is late may well be lost.
+    attempts_behind(Duration::ZERO).await;
+    host.sleep(20 * SECOND).await;
+    assert!(attempts_behind(10 * SECOND).await > 1);
+}
+
 #[tokio::test(start_paused = true)]
 async fn uploads_that_were_lost_twice_follow_the_first_copy_that_gets_through() {
     let (host, bucket, link) = finite(Link::default());

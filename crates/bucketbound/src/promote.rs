@@ -71,8 +71,10 @@ pub async fn run(Args { location, fence, force, json, elsewhere }: Args) -> anyh
             Some(primary) => Some(Fence::prepare(&host, &bucket, primary).await?),
             None => None,
         };
-        // Every refusal comes first, since no backup can mend a target once it is promoted.
-        adoption::adopt(&host, &location, &bucket).await?;
+        // Every refusal comes first, since no backup can mend a target once it is promoted. Running nodes have made these checks.
+        if !matches!(fence, Some(Fence::First(_))) {
+            adoption::adopt(&host, &location, &bucket).await?;
+        }
         anyhow::Ok((standing, fence, target.is_drill().await? == Some(false)))
     };
     let (standing, fence, has_primary) = check.await.with_context(|| format!("refusing {place}"))?;

@@ -50,6 +50,14 @@ fn run(seed: u64, flags: &[&str]) -> serde_json::Value {
 }
 
 #[test]
+fn provisional_answers_are_vouched_for_or_refused() {
+    chaos(
+        70,
+        &["--provisional", "75", "--together", "0", "--faults", "kill,short-pause,partition,terminate"],
+    );
+}
+
+#[test]
 fn nodes_die() {
     let faults = "kill,empty-cache,old-cache,corrupt-cache,terminate,dying-successor,kill-all";
     chaos(1, &["--together", "0", "--faults", faults]);
@@ -58,6 +66,11 @@ fn nodes_die() {
 #[test]
 fn a_standby_takes_over_and_nothing_is_lost() {
     run(72, &["--standby", "--together", "0", "--faults", "kill,short-pause,partition"]);
+}
+
+#[test]
+fn a_standby_that_is_promoted_by_force_holds_one_moment() {
+    run(73, &["--standby", "--force", "--together", "1", "--faults", "kill,short-pause"]);
 }
 
 #[test]

@@ -45,6 +45,14 @@ fn known_bug_a_restart_of_every_node_on_a_partly_slow_bucket_outlasts_promise_5(
 }
 
 #[test]
+fn sums_of_all_merchants_are_exact_while_they_are_open_closed_or_busy() {
+    for (measure, bars) in [("open", 7), ("closed", 4), ("beside-sums", 3), ("shared-reads", 3)] {
+        let case = format!("across --measure {measure} --nodes 3 --merchants 40 --rate 200 --duration 2s");
+        assert_eq!(figures_of(&case).len(), bars, "{measure}");
+    }
+}
+
+#[test]
 fn cold_databases_keep_their_commits_through_many_epochs() {
     assert_eq!(figures_of("cold --nodes 2 --large 8MB --samples 4").len(), 4);
 }
@@ -119,6 +127,12 @@ fn wide_rows_with_random_keys_keep_their_sums() {
 #[test]
 fn databases_that_wake_keep_their_sums() {
     assert_eq!(figures_of("waking --size 8MB --each 2MB --quiet 0s --starts 1").len(), 4);
+}
+
+#[test]
+#[ignore = "chaos covers the promotion in every run; ./test long runs it"]
+fn the_books_balance_at_a_standby_that_is_promoted_by_force() {
+    assert_eq!(figures_of("standby --nodes 3 --merchants 50 --rate 200 --down 2s --duration 1s").len(), 5);
 }
 
 #[test]

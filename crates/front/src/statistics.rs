@@ -49,14 +49,6 @@ struct Template {
     by_database: Map<Option<Arc<str>>, Totals>,
 }
 
-/// The statements that went to the backend together, each with its database.
-pub struct Sent {
-    pub at: host::Instant,
-    pub statements: Vec<(Arc<str>, Arc<str>)>,
-    /// It is a COMMIT that came alone, and has no answer.
-    pub is_commit: bool,
-}
-
 fn is_of(role: &Option<RoleId>, (name, identity): &Role) -> bool {
     role.as_ref().is_none_or(|role| *role.name == **name && role.identity == *identity)
 }
@@ -156,7 +148,7 @@ mod tests {
                     role,
                     database.into(),
                     &template,
-                    Totals::of_call(Default::default(), None, 1, 1),
+                    Totals::of_call(Default::default(), None, 1),
                 );
             }
             let (usage, losses) = statistics.list(&None);

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use pages::Waiters;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sql::Occupation;
@@ -95,19 +96,33 @@ pub struct Waits(Mutex<BTreeMap<u64, LockWait>>);
 
 /// The slow things that this node does for sessions' statements, and how many of each, by process.
 #[derive(Default)]
-pub struct Occupations(Mutex<BTreeMap<(u32, Occupation), usize>>);
+pub struct Occupations(Mutex<BTreeMap<(u32, Occupation), (usize, Waiters)>>);
 
 /// Shows one of them, until it is dropped.
-pub struct Occupied<'a>(&'a Occupations, (u32, Occupation));
+pub struct Occupied<'a>(&'a Occupations, (u32, Occupation), Waiters);
 
 impl Occupations {
     pub fn begin(&self, process: u32, occupation: Occupation) -> Occupied<'_> {
-        *self.0.lock().entry((process, occupation)).or_default() += 1;
-        Occupied(self, (process, occupation))
+        let mut all = self.0.lock();
+        let (count, waiters) = all.entry((process, occupation)).or_default();
+        *count += 1;
+        Occupied(self, (process, occupation), waiters.clone())
     }
 
     pub(crate) fn among(&self, processes: &BTreeSet<u32>) -> Vec<(u32, Occupation)> {
-        self.0.lock().keys().filter(|(process, _)| processes.contains(process)).copied().collect()
+        let all = self.0.lock();
+        let own = all.iter().filter(|((process, _), _)| processes.contains(process));
+        own.map(|(&(process, own), (_, waiters))| {
+            (process, if waiters.any() { Occupation::Pages } else { own })
+        })
+        .collect()
+    }
+}
+
+impl Occupied<'_> {
+    /// While a thread that they watch is blocked, the statement is shown as waiting for pages.
+    pub fn waiters(&self) -> Waiters {
+        self.2.clone()
     }
 }
 
@@ -115,7 +130,7 @@ impl Drop for Occupied<'_> {
     fn drop(&mut self) {
         let mut all = self.0.0.lock();
         match all.get_mut(&self.1) {
-            Some(count @ 2..) => *count -= 1,
+            Some((count @ 2.., _)) => *count -= 1,
             _ => _ = all.remove(&self.1),
         }
     }

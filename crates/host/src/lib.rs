@@ -18,7 +18,7 @@ mod usage;
 use std::{sync::Arc, time::Duration};
 
 pub use fair::{
-    Admission, Counted, Debts, FairQueue, Queued, Stage, TenantThreads, Thread, UnderWay, give_way,
+    Admission, Counted, Debts, FairQueue, Queued, Stage, TenantThreads, Thread, Turn, UnderWay, give_way,
 };
 use futures::{FutureExt, future::BoxFuture};
 pub use lanes::{Lanes, Pushed};
@@ -64,9 +64,13 @@ pub trait Machine: Send + Sync + 'static {
     fn uptime(&self) -> Duration {
         self.now().0
     }
-    /// The processor time that the calling thread has used. It is only for statistics.
+    /// The processor time that the calling thread has used.
     fn thread_time(&self) -> Duration {
         self.now().0
+    }
+    /// The same, but it may be from half a [brief](Debts::BRIEF) turn before `now`, which spares a busy thread most system calls.
+    fn recent_thread_time(&self, now: Instant) -> Duration {
+        now.0
     }
     /// Microseconds since 1970, for SQL's `now()` and for people. It may jump.
     fn wall_micros(&self) -> i64;

@@ -1,6 +1,7 @@
 //! The operating system's clock and randomness, and threads: a node's own, or in any other process tokio's.
 
 use std::{
+    cell::Cell,
     sync::{Arc, LazyLock, OnceLock},
     time::{Duration, SystemTime},
 };
@@ -8,7 +9,7 @@ use std::{
 use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{Instant, Machine, Stalled, Work, scheduler::Scheduler, stalls};
+use crate::{Debts, Instant, Machine, Stalled, Work, scheduler::Scheduler, stalls};
 
 static SCHEDULER: OnceLock<Arc<Scheduler>> = OnceLock::new();
 
@@ -62,6 +63,17 @@ impl Machine for RealMachine {
 
     fn thread_time(&self) -> Duration {
         stalls::thread_time()
+    }
+
+    fn recent_thread_time(&self, now: Instant) -> Duration {
+        thread_local! {
+            static READING: Cell<Option<(std::time::Instant, Duration)>> = const { Cell::new(None) };
+        }
+        let now = self.started + now.0;
+        let recent = READING.get().filter(|&(at, _)| now - at < Debts::BRIEF / 2);
+        let reading = recent.unwrap_or_else(|| (now, stalls::thread_time()));
+        READING.set(Some(reading));
+        reading.1
     }
 
     fn processor_time(&self) -> Duration {

@@ -129,8 +129,8 @@ impl Handler for Incarnation {
                 groups.into_iter().for_each(|group| self.router.set_holder(group, Some(holder)));
                 Box::pin(std::future::ready(plain(Ok(Reply::Done))))
             }
-            Request::Inherit(shard, epoch, bequests) => {
-                self.pins.bequests.accept(&shard, epoch, bequests);
+            Request::Inherit(shard, epoch, lock_transfers) => {
+                self.pins.lock_transfers.accept(&shard, epoch, lock_transfers);
                 Box::pin(std::future::ready(plain(Ok(Reply::Done))))
             }
             Request::Ended(tokens) => {
@@ -169,8 +169,8 @@ impl Handler for Incarnation {
                         .await,
                 )
             }),
-            Request::Ship(after, span) => Box::pin(async move {
-                let gathered = crate::gateway::shipment::gather(self, after, span);
+            Request::Ship(after, span, slice) => Box::pin(async move {
+                let gathered = crate::gateway::shipment::gather(self, after, span, slice);
                 plain(self.health.unless_canceled(&cancel.unwrap_or_default(), gathered).await)
             }),
             Request::Deltas(asked) => Box::pin(async move {
@@ -183,6 +183,10 @@ impl Handler for Incarnation {
             Request::RecoverLog(dead) => {
                 Box::pin(async move { plain(self.recovery.recover_for_peer(dead).await) })
             }
+            Request::Reopened => Box::pin(async move {
+                self.restart.until_reopened().await;
+                plain(Ok(Reply::Done))
+            }),
             Request::Role => Box::pin(std::future::ready(plain(Ok(Reply::Role(self.mapper.role()))))),
             Request::Status { shards } => {
                 Box::pin(async move { plain(Ok(Reply::Status(Box::new(self.status(shards))))) })
@@ -196,11 +200,11 @@ impl Handler for Incarnation {
             Notice::Release(hold) => self.participant.holds.release(hold),
             Notice::Unlock { pin, transaction, shard, steps } => {
                 self.pins.unlock(pin, steps.clone());
-                self.pins.bequests.unlock(transaction, &shard, steps);
+                self.pins.lock_transfers.unlock(transaction, &shard, steps);
             }
             Notice::Unpin(pin, ended) => {
                 self.pins.remove(pin);
-                ended.inspect(|&transaction| self.pins.bequests.forget(transaction, None));
+                ended.inspect(|&transaction| self.pins.lock_transfers.forget(transaction, None));
             }
             Notice::Decided(txn, decision, stored_below) => {
                 self.decisions.hear(txn.term, stored_below);
@@ -441,8 +445,8 @@ impl Incarnation {
             Task::Pin { pin, cut, claim, reads } => self.overlays.pin(&shard, pin, cut, claim, reads),
             Task::Open | Task::OpenToDrop => Ok(Reply::Done),
             Task::Run(..) | Task::Coordinate(..) => unreachable!("it is served elsewhere"),
-            Task::Step { part, pin, footing, reveal } => {
-                Box::pin(self.overlays.step(&shard, &part, pin, footing, reveal, cancel)).await
+            Task::Step { part, pin, start_point, reveal } => {
+                Box::pin(self.overlays.step(&shard, &part, pin, start_point, reveal, cancel)).await
             }
             Task::Window(part, pin) => {
                 Box::pin(self.health.unless_canceled(cancel, self.overlays.window(&shard, &part, pin))).await

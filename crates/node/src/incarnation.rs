@@ -23,6 +23,7 @@ use crate::{
         observer::Observer,
         probation::Probation,
         recovery::Recovery,
+        restart::Restart,
         routes::Router,
         time::Timekeeper,
     },
@@ -81,6 +82,7 @@ pub struct Incarnation {
     pub court: Arc<Court>,
     pub router: Arc<Router>,
     pub recovery: Arc<Recovery>,
+    pub restart: Arc<Restart>,
     pub timekeeper: Arc<Timekeeper>,
     pub cleanup: Arc<Cleanup>,
     pub pins: Arc<Pins>,
@@ -142,8 +144,10 @@ impl Incarnation {
         }
         let cx = Context { shared: shared.clone(), host, bucket, me, log, members, decisions };
         let incarnation = Arc::new_cyclic(|this| Self::assemble(&cx, this));
+        let is_new_process = probation.is_none();
         incarnation.start_tasks(cx, probation);
         incarnation.peers.greet_peers().await;
+        incarnation.restart.begin(is_new_process);
         shared.clock.end_dispute();
         tracing::info!(incarnation = %me, address = shared.config.advertise, "joined the cluster");
         incarnation
@@ -191,7 +195,8 @@ impl Incarnation {
         let notifier = Notifier::new(cx);
         let writer = Writer::new(cx, &snapshotter, &uploads, &notifier);
         let purger = Purger::new(cx, &prover, &runner, &snapshotter, &writer);
-        let shards = Shards::new(cx, &health, &router, &recovery, &snapshotter, &groups, &pins.bequests);
+        let shards =
+            Shards::new(cx, &health, &router, &recovery, &snapshotter, &groups, &pins.lock_transfers);
         let handovers =
             Handovers::new(cx, &health, &prover, &peers, &router, &snapshotter, &shards, &notifier);
         let mapper = Mapper::new(cx, &peers);
@@ -242,6 +247,7 @@ impl Incarnation {
             feeder: Feeder::new(cx, &health, &prover, &shards, &past),
             scanner: Scanner::new(cx, &health, &prover, &shards, &past),
             capture: Capture::new(cx, &shards),
+            restart: Restart::new(cx, &peers, &router, &recovery),
             follower: Follower::new(cx, &router),
             applier: Applier::new(cx, &prover, &backpressure, &writer),
             admission: Arc::default(),
@@ -440,6 +446,7 @@ impl Incarnation {
 
     pub fn stop(&self) {
         self.host.stop();
+        self.restart.end();
         self.shared.metrics.log_events(&self.resolver);
     }
 }

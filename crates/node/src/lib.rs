@@ -141,6 +141,7 @@ impl Node {
     /// Serves a PostgreSQL client from the network. Returns once it has a place to log in from, and
     /// no more should be accepted until then.
     pub async fn welcome(self: &Arc<Self>, stream: impl Stream + 'static, address: std::net::SocketAddr) {
+        self.incarnations.current().restart.until_over().await;
         let (arrival, node) = (self.shared.front.arrive(Some(address)).await, self.clone());
         self.shared.host.spawn_for(host::Work::Sessions, async move {
             node.shared.front.serve_arrival(arrival, stream, node.client()).await
@@ -149,6 +150,7 @@ impl Node {
 
     /// Serves a client from inside this process to the end of its connection.
     pub async fn serve(self: &Arc<Self>, stream: impl Stream + 'static) {
+        self.incarnations.current().restart.until_over().await;
         self.shared.front.serve(stream, self.client()).await;
     }
 

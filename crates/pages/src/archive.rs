@@ -347,22 +347,21 @@ impl Archive {
         // A fork since the previous snapshot has brought other pages, and so has a shelf of its own.
         let is_new_fork =
             |base: &Arc<Snapshot>| previous.as_ref().is_none_or(|previous| previous.is_before(base));
-        let footing = image.0.base.clone().filter(is_new_fork).or(previous.clone());
-        let (shelf, image) = match &footing {
-            Some(footing) => {
-                assert!(image.0.generation >= footing.generation, "snapshots follow one history");
-                (footing.shelf.clone(), image.standing_on(footing, &mut Pruned::default()))
+        let basis = image.0.base.clone().filter(is_new_fork).or(previous.clone());
+        let (shelf, image) = match &basis {
+            Some(basis) => {
+                assert!(image.0.generation >= basis.generation, "snapshots follow one history");
+                (basis.shelf.clone(), image.standing_on(basis, &mut Pruned::default()))
             }
             None => (self.shelf.clone(), image.clone()),
         };
-        let (old_root, footing_root) =
-            futures::join!(root_of(previous.as_deref()), root_of(footing.as_deref()));
+        let (old_root, basis_root) = futures::join!(root_of(previous.as_deref()), root_of(basis.as_deref()));
         // A database that has taken a dropped one's name needs nothing of that one's manifest, which may be damaged.
         let has_every_page =
             || image.0.changed_since(Generation::default()).len() >= image.0.stored_pages() as usize;
-        let footing_root = footing_root.or_else(|error| has_every_page().then_some(None).ok_or(error))?;
+        let basis_root = basis_root.or_else(|error| has_every_page().then_some(None).ok_or(error))?;
         let old_root = old_root.ok().flatten();
-        let before = footing.as_deref().zip(footing_root.as_deref());
+        let before = basis.as_deref().zip(basis_root.as_deref());
         // If this snapshot fails, the next is an ordinary one, which reads less.
         let purge = self.purge.take();
         let way = if self.is_awaited { Way::AtOnce } else { Way::Usual(packer.as_ref()) };
@@ -409,7 +408,7 @@ impl Archive {
                 .store
                 .forget_on_disk(manifest::disk_name(&previous.key(), previous.bytes.into()), previous.bytes);
         }
-        footing.inspect(|footing| _ = footing.superseded.set(superseded));
+        basis.inspect(|basis| _ = basis.superseded.set(superseded));
         (self.shelf, self.purge) = (shelf, purge);
         self.staging.forget_through(&image);
         (self.has_published, self.has_strays) = (true, false);

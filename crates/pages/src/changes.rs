@@ -69,15 +69,19 @@ impl Changes {
         self.open_block = self.open_block[len..].to_vec();
     }
 
-    /// Reads only the blocks that have later changes, and the one before. The first of all follows the stamp `previous`.
-    pub(crate) fn after<T: Extract>(&self, moment: Stamp, mut previous: Stamp) -> Vec<T> {
-        let earlier =
-            self.blocks.partition_point(|block| each(block).next().is_some_and(|it| it.0 <= moment));
+    /// Reads only the blocks that have such changes, and the one before. The first of all follows the stamp `previous`.
+    pub(crate) fn between<T: Extract>(&self, after: Stamp, through: Stamp, mut previous: Stamp) -> Vec<T> {
+        let begun_by =
+            |moment| self.blocks.partition_point(|it| each(it).next().is_some_and(|it| it.0 <= moment));
+        let within = |block| each(block).take_while(|(stamp, _)| *stamp <= through);
         let mut found = Vec::new();
-        for block in &self.blocks[earlier.saturating_sub(1)..] {
-            found.extend(extract(each(block), moment, &mut previous, |part| block.slice_ref(part)));
+        let is_all_open = each(&self.open_block).next().is_some_and(|it| it.0 <= after);
+        let closed =
+            if is_all_open { 0..0 } else { begun_by(after).saturating_sub(1)..begun_by(through.max(after)) };
+        for block in &self.blocks[closed] {
+            found.extend(extract(within(block), after, &mut previous, |part| block.slice_ref(part)));
         }
-        found.extend(extract(each(&self.open_block), moment, &mut previous, Bytes::copy_from_slice));
+        found.extend(extract(within(&self.open_block), after, &mut previous, Bytes::copy_from_slice));
         found
     }
 
@@ -130,6 +134,19 @@ pub fn unpack(packed: Bytes) -> Option<Vec<(Stamp, Bytes)>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Logged;
+
+    #[test]
+    fn any_span_has_its_changes_and_each_names_the_one_before() {
+        let mut changes = Changes::default();
+        (1..=30).for_each(|number| changes.push(2 * number, &[0; BLOCK_BYTES / 4]));
+        for (after, through) in (0..64).flat_map(|after| (0..64).map(move |through| (after, through))) {
+            let found = changes.between::<Logged>(after, through, 0);
+            let expected =
+                (1..=30).map(|it| (2 * it - 2, 2 * it)).filter(|it| after < it.1 && it.1 <= through);
+            assert!(found.iter().map(|it| (it.previous, it.stamp)).eq(expected), "{after} to {through}");
+        }
+    }
 
     #[test]
     fn what_came_after_a_clone_is_left_wherever_the_blocks_end() {

@@ -328,7 +328,7 @@ pub(crate) fn wait_for<T>(fetch: &Fetch<T>) -> Option<T> {
 pub(crate) fn wait_at_most<T>(fetch: &Fetch<T>, mut patience: Duration) -> Option<T> {
     loop {
         patience = patience.checked_sub(LOOK_FOR_A_STOP_EVERY)?;
-        match fetch.lock().recv_timeout(LOOK_FOR_A_STOP_EVERY) {
+        match crate::Waiters::count(|| fetch.lock().recv_timeout(LOOK_FOR_A_STOP_EVERY)) {
             Err(RecvTimeoutError::Timeout) if account::review().is_ok() => {}
             outcome => return outcome.ok(),
         }

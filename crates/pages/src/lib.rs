@@ -63,6 +63,7 @@ mod trail;
 mod tuning;
 mod upload;
 mod vfs;
+mod waiting;
 mod warm;
 mod working_set;
 
@@ -97,6 +98,7 @@ pub use vfs::{
     Connection, MAX_WRITTEN_BYTES, Mark, OnMiss, Prepared, ReadFailure, Spill, Spool, Text, add_collation,
     heap,
 };
+pub use waiting::Waiters;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum PageError {

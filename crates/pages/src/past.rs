@@ -102,10 +102,11 @@ impl Past {
             .unwrap_or(0))
     }
 
-    /// All changes after `moment`, unless some of these have left memory.
-    pub fn recent<T: Extract>(&self, moment: Stamp) -> Option<Found<T>> {
-        self.newest.as_ref().is_none_or(|newest| newest.era.stamp <= moment).then(|| Found {
-            changes: self.changes.after(moment, self.newest.as_ref().map_or(0, |newest| newest.era.stamp)),
+    /// The changes after `moment` and up to `through`, unless some of these have left memory.
+    pub fn recent<T: Extract>(&self, moment: Stamp, through: Stamp) -> Option<Found<T>> {
+        let stored_through = self.newest.as_ref().map_or(0, |newest| newest.era.stamp);
+        (stored_through <= moment).then(|| Found {
+            changes: self.changes.between(moment, through, stored_through),
             lost_through: lost_through(self.changes.stamps()),
         })
     }

@@ -224,7 +224,7 @@ async fn a_change_with_no_rows_shows_what_it_did_to_its_file_however_it_is_stage
             past.push(stamp, &logged);
         }
         let mut found = Vec::new();
-        for rows in past.recent::<pages::Rows>(0).unwrap().changes {
+        for rows in past.recent::<pages::Rows>(0, u64::MAX).unwrap().changes {
             found.push((rows.stamp, node.fetch_rows(|| PREFIX.into(), rows).await.unwrap().1));
         }
         found.retain(|(_, outline)| *outline != pages::Outline::Keeps);

@@ -308,6 +308,12 @@ impl Retention {
         self.known.lock().gap.is_some_and(|(shipped, promoted)| shipped < moment && moment < promoted)
     }
 
+    /// By the same record, the last moment that this cluster was shipped, and the latest that its primary's clocks can have shown
+    /// at the promotion.
+    pub fn promotion(&self) -> Option<(Timestamp, Timestamp)> {
+        self.known.lock().gap.map(|(shipped, promoted)| (shipped, promoted.plus(MOST_SKEW)))
+    }
+
     async fn change(&self, change: impl Fn(Record) -> Record) -> Result<Record, Corrupt> {
         let _alone = self.changing.lock().await;
         let mut ours = None;

@@ -203,6 +203,7 @@ impl Restart {
     async fn play(&self, round: Round, load: &Load<'_>) -> Result<(Vec<Line>, bool), String> {
         let (cluster, bandwidth) = (load.cluster, self.share_of(200_000_000) as u64);
         let restart = async || {
+            tracing::debug!("killing every node");
             cluster.machines().for_each(|node| cluster.kill(node));
             [&load.pool, &load.askers].iter().for_each(|pool| pool.idle.borrow_mut().clear());
             cluster.sleep(millis(self.down_millis)).await;
@@ -367,7 +368,11 @@ impl Load<'_> {
                 break;
             };
             let sent_at = world.now();
-            let is_answered = order.is_answered_by(self.pool.send(order.statements()).await);
+            let result = self.pool.send(order.statements()).await;
+            if let Err(failure) = &result {
+                tracing::debug!(waited = ?(world.now() - sent_at), %failure, "a try failed");
+            }
+            let is_answered = order.is_answered_by(result);
             drop(turn);
             {
                 let mut line = self.line.borrow_mut();

@@ -91,7 +91,7 @@ fn known_bug_the_month_end_restarts_on_a_partly_slow_bucket() {
 
 /// One query in four is for a database that is still closed, and the link opens about 40 of those a second. If the
 /// whole pool stood in that queue, each would wait 6 s, and be refused after 4. Single runs vary much, so we count
-/// over ten. About 420 are then refused in each without pacing, and 180 with it.
+/// over ten. About 185 are then refused in each without pacing, and 145 with it. The limit is far above both.
 #[test]
 fn a_pool_of_connections_does_not_all_queue_for_takeovers() {
     const DATABASES: u32 = 900;
@@ -105,6 +105,9 @@ fn a_pool_of_connections_does_not_all_queue_for_takeovers() {
             }
             cluster.sleep(5 * SECOND).await;
             restart_all(cluster).await;
+            // Logins wait for 10 s, in which hardly any database gets through.
+            cluster.bucket.link.resize(Capacity { bandwidth: Some(48_000), ..Capacity::default() });
+            cluster.sleep(10 * SECOND).await;
             cluster.bucket.link.resize(Capacity { bandwidth: Some(480_000), ..Capacity::default() });
 
             let (began, asked) = (cluster.world.now(), Cell::new(0));
@@ -123,10 +126,58 @@ fn a_pool_of_connections_does_not_all_queue_for_takeovers() {
             try_join_all((0..POOL).map(client)).await?;
             let took = cluster.world.now() - began;
             cluster.bucket.link.resize(Capacity::default());
-            expect(took < 25 * SECOND, format!("opening them all took {took:?}"))
+            expect(took < 24 * SECOND, format!("opening them all took {took:?}"))
         })
     });
     assert!(REFUSED.load(Relaxed) < 3000, "{REFUSED:?} were refused");
+}
+
+/// Opening them all takes the link about 6 s, and the clients ask for all at once.
+#[test]
+fn clients_are_let_in_once_the_databases_in_the_logs_are_open() {
+    holds(prepare, 3, |cluster| {
+        Box::pin(async move {
+            let names = Vec::from_iter((0..240).map(|it| format!("m{it}")));
+            for names in names.chunks(80) {
+                try_join_all(names.iter().map(|name| create(cluster, name, 150))).await?;
+            }
+            cluster.sleep(5 * SECOND).await;
+            cluster.bucket.link.resize(Capacity { bandwidth: Some(480_000), ..Capacity::default() });
+            restart_all(cluster).await;
+            let client = async |(number, name): (usize, &String)| {
+                let mut connection = cluster.log_in(number % 3).await.map_err(|_| Halt::Astray)?;
+                let began = cluster.world.now();
+                let answer =
+                    connection.query(&format!("SELECT 1 / (count(*) = 150)::int FROM {name}.notes")).await;
+                let took = cluster.world.now() - began;
+                expect(
+                    answer.is_ok() && took < 3 * SECOND,
+                    format!("{name} took {took:?}: {:?}", answer.err()),
+                )
+            };
+            try_join_all(names.iter().enumerate().map(client)).await?;
+            cluster.bucket.link.resize(Capacity::default());
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn a_log_that_cannot_be_read_keeps_clients_out_for_only_ten_seconds() {
+    holds(prepare, 5, |cluster| {
+        Box::pin(async move {
+            create(cluster, "m", 10).await?;
+            let writer = cluster.status(0).ok_or(Halt::Astray)?.incarnation;
+            let log = Requests { about: format!("/log/{writer}/").leak(), ..Requests::default() };
+            cluster.machines().for_each(|node| cluster.kill(node));
+            let _lost = cluster.bucket.impairments.add(log, Effect::Lose);
+            restart_all(cluster).await;
+            let began = cluster.world.now();
+            drop(cluster.log_in(1).await);
+            let took = cluster.world.now() - began;
+            expect((5 * SECOND..15 * SECOND).contains(&took), format!("a login was answered after {took:?}"))
+        })
+    });
 }
 
 /// A snapshot is due 10 to 30 s after a change, and no node lives for 10.
@@ -317,7 +368,8 @@ fn segments_avoid_a_slow_server() {
     });
 }
 
-/// A hundred databases have their rows in a few segments, and the server of one of those becomes very slow.
+/// A hundred databases have their rows in a few segments, and the server of one of those becomes very slow. One node
+/// stays up, or they would all be open by then.
 #[test]
 fn takeovers_read_a_spare_in_place_of_a_slow_segment() {
     let with_spares = |setup: &mut Setup| {
@@ -329,8 +381,11 @@ fn takeovers_read_a_spare_in_place_of_a_slow_segment() {
             let names = Vec::from_iter((0..100).map(|it| format!("m{it}")));
             try_join_all(names.iter().map(|name| create(cluster, name, 20))).await?;
             cluster.sleep(5 * SECOND).await;
-            let stored = cluster.bucket.keys("/segment/");
-            restart_all(cluster).await;
+            let (mut stored, survivor) = (cluster.bucket.keys("/segment/"), cluster.status(0));
+            let survivor = survivor.ok_or(Halt::Astray)?.incarnation.to_string();
+            stored.retain(|key| !key.contains(&survivor));
+            (1..3).for_each(|node| cluster.kill(node));
+            join_all((1..3).map(|node| cluster.join(node))).await;
             cluster.sleep(3 * SECOND).await;
 
             let (spares, segments): (Vec<_>, Vec<_>) = stored.iter().partition(|&key| original(key) != key);

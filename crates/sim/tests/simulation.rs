@@ -117,6 +117,7 @@ mod long_storm {
         storm_of_copies_and_large_transactions: 1_000..2_600,
         storm_of_joins: 1_000..2_600,
         storm_of_sums: 1_000..2_600,
+        storm_of_references: 1_000..1_400,
         storm_of_shared_reads: 1_000..2_600,
         storm_of_rates: 1_000..1_800,
         storm_of_maps: 1_000..2_600,

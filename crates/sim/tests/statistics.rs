@@ -103,6 +103,44 @@ fn a_wait_for_pages_is_told_from_work() {
 }
 
 #[test]
+fn a_join_of_several_databases_is_one_call_of_the_clients_statement() {
+    on_the_first_of(1, 60 * SECOND, async |cluster| {
+        let mut client = tracked(cluster, 0).await;
+        let join = "SELECT count(*) FROM shop.balance s, mill.balance m";
+        let write = "UPDATE shop.balance SET cents = m.cents FROM mill.balance m";
+        // Its wait is a part's.
+        let stall = cluster.traps.stall(Point::before(Verb::Create, "/log/"));
+        let fences = cluster.traps.stall(Point::before(Verb::Get, "/fence/"));
+        behind(cluster, &mut client, join, (stall, fences)).await;
+        client.query("SELECT FROM shop.balance, mill.nothing").await.unwrap_err();
+        client.query(&format!("BEGIN; TABLE mill.balance; {write}; {join}; {write}; COMMIT")).await.unwrap();
+        let all = "SELECT string_agg(concat_ws(' ', calls, rows, query), '; ' ORDER BY query) FROM pg_stat_statements WHERE query <> 'COMMIT'";
+        assert_eq!(
+            ask(cluster, all).await,
+            format!("2 2 {join}; 1 1 TABLE shop.balance; 2 2 {write}").replace("shop.", "public.")
+        );
+        assert_eq!(long_times(cluster, "SELECT count").await, "bucket_wait");
+    });
+}
+
+#[test]
+fn a_statement_that_outlasts_the_express_path_keeps_all_its_time() {
+    on_the_first_of(1, 60 * SECOND, async |cluster| {
+        let (mut client, mut holder) = (tracked(cluster, 0).await, cluster.log_in(0).await.unwrap());
+        let write = "UPDATE mill.balance SET cents = 1";
+        client.query(write).await.unwrap();
+        holder.query("BEGIN; SELECT FROM mill.balance FOR UPDATE").await.unwrap();
+        let release = async {
+            cluster.sleep(4 * SECOND).await;
+            holder.query("ROLLBACK").await
+        };
+        let (written, released) = join!(client.query(write), release);
+        written.and(released).unwrap();
+        assert_eq!(ask(cluster, "SELECT max(max_exec_time) >= 4000 FROM pg_stat_statements").await, "t");
+    });
+}
+
+#[test]
 fn a_merchant_is_shown_nothing_of_anothers_statements() {
     on_the_first_of(1, 60 * SECOND, async |cluster| {
         let create = "CREATE ROLE clerk LOGIN; GRANT ALL ON DATABASE shop TO clerk";

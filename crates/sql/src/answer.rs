@@ -323,7 +323,7 @@ impl Answer {
             drew,
             &effects.notices,
             &self.window,
-            effects.leave_work().then_some((&effects.settings, &effects.errands)),
+            effects.leave_work().then_some((&effects.settings, &effects.subrequests)),
         ));
         hasher.update(&head.expect("plain data serializes")).update(&spelt.rows);
         for cursor in &effects.cursors {

@@ -61,7 +61,7 @@ pub enum Attention {
     Ending,
     /// The session has read nothing since, and takes on the settings that it changes.
     Last,
-    /// The session waits for its answer, and also runs its errands.
+    /// The session waits for its answer, and also runs its subrequests.
     Awaited,
 }
 

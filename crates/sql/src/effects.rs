@@ -5,7 +5,7 @@ use values::{Notice, SqlError};
 
 use crate::{
     CurrentValues,
-    steering::{Awaited, Errand, LeftOpen, Setting},
+    steering::{Awaited, LeftOpen, Setting, Subrequest},
 };
 
 crate::tagged! {
@@ -19,7 +19,7 @@ crate::tagged! {
         /// Stored code has made these new settings, and that was undone. So they are empty, and no longer unknown.
         pub undone_settings: Vec<String>,
         pub cursors: Vec<LeftOpen>,
-        pub errands: Vec<Errand>,
+        pub subrequests: Vec<Subrequest>,
         /// If its procedure has not ended: what that waits for, and its frame.
         pub pause: Option<(Awaited, Bytes)>,
         /// Its stored code has defined or truncated something.
@@ -30,6 +30,8 @@ crate::tagged! {
         pub failure: Option<Box<SqlError>>,
         /// For a query that [stays open](crate::View::stays_open), the tables that it reads. A replay need not find the same.
         pub tables: Vec<catalog::Id>,
+        /// If it was [asked for](crate::across::KeyWork::ListMissing). A replay need not find the same.
+        pub missing_keys: Vec<crate::across::MissingKeys>,
     }
 }
 
@@ -41,12 +43,13 @@ impl Effects {
             settings: Vec::new(),
             undone_settings: Vec::new(),
             cursors: Vec::new(),
-            errands: Vec::new(),
+            subrequests: Vec::new(),
             pause: None,
             has_defined: false,
             may_have_deferred: false,
             failure: None,
             tables: Vec::new(),
+            missing_keys: Vec::new(),
         };
         &NONE
     }
@@ -58,7 +61,7 @@ impl Effects {
 
     /// Whether stored code has left its session something to keep or to do.
     pub(crate) fn leave_work(&self) -> bool {
-        !(self.settings.is_empty() && self.cursors.is_empty() && self.errands.is_empty())
+        !(self.settings.is_empty() && self.cursors.is_empty() && self.subrequests.is_empty())
             || self.pause.is_some()
     }
 
@@ -70,12 +73,13 @@ impl Effects {
             settings,
             undone_settings,
             cursors,
-            errands,
+            subrequests,
             pause,
             has_defined,
             may_have_deferred,
             failure,
             tables,
+            missing_keys,
         } = later;
         self.notices.extend(notices);
         match (&mut self.drew, drew) {
@@ -86,9 +90,10 @@ impl Effects {
         self.settings.extend(settings);
         self.undone_settings.extend(undone_settings);
         self.cursors.extend(cursors);
-        self.errands.extend(errands);
+        self.subrequests.extend(subrequests);
         self.pause = self.pause.take().or(pause);
         self.tables.extend(tables);
+        self.missing_keys.extend(missing_keys);
         self.has_defined |= has_defined;
         self.may_have_deferred |= may_have_deferred;
         self.failure = self.failure.take().or(failure);
@@ -96,14 +101,17 @@ impl Effects {
 
     pub(crate) fn size_in_bytes(&self) -> usize {
         let of_failure = self.failure.iter().flat_map(|it| &it.details).flat_map(|it| &it.notices);
-        let errands = self.errands.iter().map(|it| it.text.len() + it.arguments.size_in_bytes());
-        errands
+        let subrequests = self.subrequests.iter().map(|it| it.text.len() + it.arguments.size_in_bytes());
+        subrequests
             .chain(self.notices.iter().chain(of_failure).map(Notice::size_in_bytes))
             .chain(self.failure.iter().map(|it| it.message.len()))
             .chain(self.pause.iter().map(|it| it.1.len()))
             .chain(self.cursors.iter().map(|it| it.rows.size_in_bytes()))
             .chain(self.settings.iter().flat_map(|it| &it.value).map(String::len))
             .chain(self.undone_settings.iter().map(String::len))
+            .chain(
+                self.missing_keys.iter().flat_map(|it| &it.keys).map(|key| size_of::<String>() + key.len()),
+            )
             .chain([size_of_val(&self.tables[..])])
             .sum()
     }

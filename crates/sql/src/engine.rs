@@ -100,7 +100,7 @@ pub enum Stop {
     /// with a replay's.
     OverLimit(Box<SqlError>),
     /// The statement at this index needs a grant, as may some after it.
-    Short(usize, Shortage, Box<crate::locks::Prelude>),
+    Short(usize, Shortage, Box<crate::locks::PartialRun>),
     /// The statement with this index and template was sent as a read, and has called a function that writes. Nothing is kept. Its
     /// sender must [make it a write](Statement::promote) and send it again, since it would send a read twice.
     Needs(usize, Arc<str>),

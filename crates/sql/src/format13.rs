@@ -20,7 +20,7 @@ use crate::{
     database::{COMMIT, PROBE},
     locks::{IfLocked, Mode, Searched, Target, Wanted},
     sequence::readings::Positions,
-    steering::{Awaited, Errand, LeftOpen, Setting},
+    steering::{Awaited, LeftOpen, Setting, Subrequest},
     window::Window,
 };
 
@@ -221,7 +221,7 @@ fn read_locks(spelt: Vec<Lock>) -> (Box<[Wanted]>, Box<[Searched]>) {
     (locks.into(), searches.into())
 }
 
-type Work = (Vec<Errand>, Option<(Awaited, Bytes)>, Vec<LeftOpen>, Vec<Setting>);
+type Work = (Vec<Subrequest>, Option<(Awaited, Bytes)>, Vec<LeftOpen>, Vec<Setting>);
 
 impl Serialize for Answer {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -234,7 +234,7 @@ impl Serialize for Answer {
             }
             Some(effects) if !is_spelt => More::Effects(Cow::Borrowed(effects)),
             Some(it) if it.leave_work() => More::Work(Box::new((
-                it.errands.clone(),
+                it.subrequests.clone(),
                 it.pause.clone(),
                 it.cursors.clone(),
                 it.settings.clone(),
@@ -285,12 +285,19 @@ impl<'de> Deserialize<'de> for Answer {
             }
             More::None if it.notices.is_empty() && it.drew.is_none() && !it.has_defined => None,
             more => {
-                let (errands, pause, cursors, settings) =
+                let (subrequests, pause, cursors, settings) =
                     if let More::Work(work) = more { *work } else { Work::default() };
                 let (mut notices, drew, has_defined) =
                     (it.notices.into_owned(), it.drew.into_owned(), it.has_defined);
-                let mut effects =
-                    Effects { errands, pause, cursors, settings, drew, has_defined, ..Effects::default() };
+                let mut effects = Effects {
+                    subrequests,
+                    pause,
+                    cursors,
+                    settings,
+                    drew,
+                    has_defined,
+                    ..Effects::default()
+                };
                 take_asides(&mut notices, &mut effects);
                 Effects { notices, ..effects }.boxed()
             }

@@ -7,7 +7,7 @@ mod findings;
 mod footprint;
 mod list;
 mod notes;
-mod prelude;
+mod partial_run;
 mod replay;
 mod trace;
 
@@ -26,7 +26,7 @@ pub(crate) use self::{
 pub use self::{
     findings::{Findings, RowName},
     footprint::Footprint,
-    prelude::Prelude,
+    partial_run::PartialRun,
     replay::Searched,
 };
 use crate::catalog::Id;

@@ -100,7 +100,7 @@ pub fn prepare_owners(connection: &Connection) -> Result<()> {
 /// Does `work` as the owner of an object.
 pub fn as_owner<T>(connection: &Connection, object: Id, work: impl FnOnce() -> Result<T>) -> Result<T> {
     prepare(connection)?;
-    connection.context().check_lender(object)?;
+    connection.context().check_definer(object)?;
     let owner = connection.context().authority().through(Some(object)).actor.clone();
     as_role(connection, owner, work)
 }
@@ -135,7 +135,7 @@ pub fn check(connection: &Connection, demands: &Demands, writes: bool) -> Result
     if demands.shows_rights { prepare_owners(connection) } else { prepare(connection) }?;
     let context = connection.context();
     let authority = context.authority();
-    demands.needs.iter().filter_map(|need| need.through).try_for_each(|view| context.check_lender(view))?;
+    demands.needs.iter().filter_map(|need| need.through).try_for_each(|view| context.check_definer(view))?;
     // A role that may only read takes no locks, so it may say FOR UPDATE.
     let reads_all = !writes && authority.actor.privileges == Privileges::SELECT;
     let is_met = |need: &Need| {
@@ -147,7 +147,7 @@ pub fn check(connection: &Connection, demands: &Demands, writes: bool) -> Result
     }
     context.check_not_revoked(&demands.needs)?;
     for &(table, view) in &demands.closed_catalogs {
-        view.iter().try_for_each(|&view| context.check_lender(view))?;
+        view.iter().try_for_each(|&view| context.check_definer(view))?;
         if !authority.through(view).actor.is_superuser() {
             fail!(
                 INSUFFICIENT_PRIVILEGE,
@@ -159,6 +159,10 @@ pub fn check(connection: &Connection, demands: &Demands, writes: bool) -> Result
     }
     if demands.writes_ledger && !ledger(&context.catalog).is_some_and(|it| context.may_change_ledger(it.id)) {
         return Err(ledger_denied());
+    }
+    // Such a role could drop the constraint anyway.
+    if demands.writes_keys && !authority.actor.owns_database() {
+        fail!(INSUFFICIENT_PRIVILEGE, "{DENIED} the keys that are kept for a foreign key between databases");
     }
     for rule in demands.row_rules.iter().filter(|rule| rule.policies.is_some()) {
         let table = context.catalog.table(rule.table);
@@ -247,15 +251,15 @@ impl Context {
     }
 
     /// Comes before any use of the rights of an object's owner. Our note of that role may be out of date.
-    fn check_lender(&self, object: Id) -> Result<()> {
+    fn check_definer(&self, object: Id) -> Result<()> {
         let owner = self.rights().owner(object);
-        let mut known = self.settings.iter().flat_map(|it| &it.lenders).flat_map(|all| all.iter());
+        let mut known = self.settings.iter().flat_map(|it| &it.definers).flat_map(|all| all.iter());
         match owner.role.is_none()
             || owner.key() == self.actor.key()
             || known.any(|it| it.key() == owner.key())
         {
             true => Ok(()),
-            false => self.ask(crate::asking::Wants::LENDERS),
+            false => self.ask(crate::asking::Wants::DEFINERS),
         }
     }
 

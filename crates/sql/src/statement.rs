@@ -169,7 +169,7 @@ pub struct Settings {
     /// What the session has found of each name that the statement may use for a role.
     pub named_roles: Vec<(String, Option<crate::Actor>)>,
     /// The owners of its database's views and functions as they stand now, and the dropped roles that it names, by their keys.
-    pub lenders: Option<Arc<[crate::Actor]>>,
+    pub definers: Option<Arc<[crate::Actor]>>,
     /// `row_security` is off, so a statement fails if a policy would bind it.
     pub wants_every_row: bool,
     pub time_zone: String,
@@ -251,7 +251,7 @@ impl Default for Settings {
         Self {
             user: "postgres".into(),
             named_roles: Vec::new(),
-            lenders: None,
+            definers: None,
             wants_every_row: false,
             time_zone: "UTC".into(),
             prepared_in: None,

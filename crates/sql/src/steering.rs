@@ -17,14 +17,14 @@ pub enum Steering {
     InBlock,
     /// It is its whole transaction. At COMMIT it pauses, and so it does at ROLLBACK, once it has undone its work.
     Alone(Option<Arc<Resumption>>),
-    /// It runs at its session's node, on [a copy](Engine::image_of_procedures) of its definition. Each EXECUTE is an [`Errand`].
+    /// It runs at its session's node, on [a copy](Engine::image_of_procedures) of its definition. Each EXECUTE is a [`Subrequest`].
     Across(Option<Arc<Resumption>>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Resumption {
     pub frame: Bytes,
-    /// To the last errand.
+    /// To the last subrequest.
     pub answer: Option<Answer>,
 }
 
@@ -38,7 +38,7 @@ pub struct Setting {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Errand {
+pub struct Subrequest {
     pub text: String,
     pub arguments: Arguments,
 }
@@ -48,7 +48,7 @@ pub enum Awaited {
     Answer,
     Commit,
     Rollback,
-    /// It has [failed](crate::Effects::failure), and waits only for its errands. No peer is ever sent this.
+    /// It has [failed](crate::Effects::failure), and waits only for its subrequests. No peer is ever sent this.
     Failure,
 }
 
@@ -67,7 +67,7 @@ impl Statement {
         }
     }
 
-    /// Asks for the procedures that may have errands, with their overloads, if the role may call them.
+    /// Asks for the procedures that may have subrequests, with their overloads, if the role may call them.
     pub fn list_procedures() -> Self {
         const LIST: &str = "SELECT proname, pg_get_functiondef(oid) FROM pg_proc \
             WHERE proname IN (SELECT proname FROM pg_proc WHERE prokind = 'p' AND prosrc ILIKE '%execute%' \

@@ -9,7 +9,7 @@ use values::{Env, Phase, Result, SqlError, SqlState, Value, Zone, fail};
 use crate::{
     Answer, Column, Command, Description, Effects, Format, Formats, Progress, Reached, RunOptions, Source,
     Statement, Stop,
-    across::header,
+    across::{KeyWork, header},
     advisory, define, naming, oids, permit,
     plan::{HiddenCatalogs, Plan, Step, Work},
     program::Output,
@@ -197,8 +197,8 @@ impl<'a> Transaction<'a> {
             stop_if_asking(&mut context, &answer, answers.len())?;
             if let Some((first, mut shortage)) = context.counters.end(answers.len(), ends_run, drawn) {
                 shortage.confined_to = statement.confined_to;
-                let prelude = context.locks.prelude(&answers[..first]);
-                context.stop = Some(Stop::Short(first, shortage, Box::new(prelude)));
+                let partial_run = context.locks.partial_run(&answers[..first]);
+                context.stop = Some(Stop::Short(first, shortage, Box::new(partial_run)));
                 fail!(CANCELED, "the run was stopped");
             }
             // In format 13 a question is an error. The session shows no answer from before one, so it need leave no gaps in sequences.
@@ -351,6 +351,18 @@ impl<'a> Transaction<'a> {
         Ok(answer)
     }
 
+    fn work_on_keys(&mut self, work: KeyWork, statement: &Statement) -> Result<Answer> {
+        let lists = matches!(work, KeyWork::ListMissing);
+        let (statements, mut answer) = work.plan(&self.schema.catalog, statement)?;
+        for statement in statements {
+            self.statement(&statement)?;
+        }
+        if lists && self.schema.has_deferrable_keys {
+            answer.effects_mut().missing_keys = run::missing_keys(self.connection, &self.schema)?;
+        }
+        Ok(answer)
+    }
+
     fn statement(&mut self, statement: &Statement) -> Result<Answer> {
         self.connection.context().shelf = Shelf::default();
         account::begin_statement();
@@ -360,6 +372,8 @@ impl<'a> Transaction<'a> {
             return crate::Leftovers::answer(self.connection);
         } else if statement.is_look_up() {
             return header::check(statement, &self.schema.catalog, &self.usable_path(statement)?);
+        } else if let Some(work) = KeyWork::of(statement) {
+            return self.work_on_keys(work?, statement);
         } else if statement.only_locks_changes() {
             self.connection.context().locks.lock_for_draw_elsewhere();
             // It tells nothing of the data, like any count but zero.

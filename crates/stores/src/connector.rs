@@ -5,20 +5,15 @@ use std::{fmt, sync::Arc};
 use async_trait::async_trait;
 use object_store::{
     ClientOptions,
-    client::{
-        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-        ReqwestConnector,
-    },
+    client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
 };
 use parking_lot::Mutex;
 
 use crate::{
     answers::{self, Asked},
+    pool::Pool,
     signature::Signer,
 };
-
-/// Lookups and takeovers read less, so they share their connections with all other requests.
-const LARGE_READ_BYTES: u64 = 128 << 10;
 
 /// An extension of a request: the body to send in place of the one that was signed.
 #[derive(Clone)]
@@ -36,12 +31,7 @@ pub struct Connector {
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = || ReqwestConnector::default().connect(options);
-        Ok(HttpClient::new(Connections {
-            usual: client()?,
-            for_large_reads: client()?,
-            connector: self.clone(),
-        }))
+        Ok(HttpClient::new(Connections { pool: Pool::new(options)?, connector: self.clone() }))
     }
 }
 
@@ -51,12 +41,15 @@ impl fmt::Debug for Connector {
     }
 }
 
-#[derive(Debug)]
 struct Connections {
-    usual: HttpClient,
-    /// A connection that has carried one keeps a buffer of 400 KB. Among the usual ones, hundreds soon would.
-    for_large_reads: HttpClient,
+    pool: Pool,
     connector: Connector,
+}
+
+impl fmt::Debug for Connections {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.connector.fmt(formatter)
+    }
 }
 
 #[async_trait]
@@ -97,18 +90,11 @@ impl Connections {
         if let Some(Substitute(body)) = request.extensions_mut().remove() {
             *request.body_mut() = body.into();
         }
-        let is_large = range_bytes(&request).is_some_and(|bytes| bytes > LARGE_READ_BYTES);
-        if is_large { &self.for_large_reads } else { &self.usual }.execute(request).await
+        self.pool.send(request).await
     }
 }
 
 fn date_of(response: &HttpResponse) -> Option<i64> {
     let date = jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(response.headers().get("date")?);
     date.ok().map(jiff::Timestamp::as_microsecond)
-}
-
-fn range_bytes(request: &HttpRequest) -> Option<u64> {
-    let (first, last) =
-        request.headers().get("range")?.to_str().ok()?.strip_prefix("bytes=")?.split_once('-')?;
-    last.parse::<u64>().ok()?.checked_sub(first.parse().ok()?)
 }

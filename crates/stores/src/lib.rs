@@ -9,6 +9,7 @@ mod connector;
 mod credentials;
 mod latency;
 mod memory;
+mod pool;
 mod profile;
 mod rehearsal;
 mod s3;

@@ -94,8 +94,7 @@ impl Settings {
             (Setting::Checksum, checksum.to_string()),
             (Setting::Client(ClientConfigKey::AllowHttp), is_plain.to_string()),
             (Setting::Client(ClientConfigKey::NoSystemCertificates), is_plain.to_string()),
-            // In a mass restart the bucket may have no more connections to give, and a node that has finished
-            // with its own is keeping them from one that has not.
+            // A bucket may have few connections to give. Once it refuses some, `pool` keeps ours for less than this.
             (Setting::Client(ClientConfigKey::PoolIdleTimeout), "1500ms".to_owned()),
             // Only a backstop: `Bucket` decides how long a request may take.
             (Setting::Client(ClientConfigKey::Timeout), "10m".to_owned()),

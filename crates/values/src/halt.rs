@@ -28,7 +28,7 @@ bitflags::bitflags! {
         /// Who the client is.
         const CLIENT = 1;
         /// How the owners of its database's views and functions stand now.
-        const LENDERS = 2;
+        const DEFINERS = 2;
         /// All settings, what the session has drawn from sequences, and a long query's text.
         const SESSION = 4;
         /// That the session wait for its answer before it reads on.
@@ -37,6 +37,8 @@ bitflags::bitflags! {
         const TEMPORARY = 16;
         /// That the audit log hear of a definition in its stored code.
         const AUDIT = 32;
+        /// That the session fetch keys from other databases before COMMIT. From format 14.
+        const KEYS = 64;
         /// That the session look its tables up, since they are not where or what it took them to be.
         const LOOK_UP = 128;
     }
@@ -44,9 +46,10 @@ bitflags::bitflags! {
 
 impl Wants {
     /// All that a statement may be given leave to ask for. An audit needs none.
-    pub const OF_OWN_DATABASE: Self = Self::all().difference(Self::AUDIT).difference(Self::LOOK_UP);
+    pub const OF_OWN_DATABASE: Self =
+        Self::all().difference(Self::AUDIT.union(Self::KEYS).union(Self::LOOK_UP));
     /// The same, if its session connected to another database. That session serves other merchants too.
-    pub const OF_STRANGERS: Self = Self::CLIENT.union(Self::LENDERS);
+    pub const OF_STRANGERS: Self = Self::CLIENT.union(Self::DEFINERS);
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +74,12 @@ impl From<Question> for SqlError {
             )
             .with_halt(Halt::Conflict)
             .with_hint("Run it again."),
+            Wants::KEYS => Self::new(
+                SqlState::RETRY,
+                "the transaction was not committed: a foreign key needed a key from another database",
+            )
+            .with_halt(Halt::Conflict)
+            .with_hint("Run it again on this connection, or inside BEGIN and COMMIT."),
             _ => Self::new(
                 SqlState::RETRY,
                 "the transaction was not committed: a function or a view needed more of its session",

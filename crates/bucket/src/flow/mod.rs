@@ -8,13 +8,15 @@
 //!   bytes. Both start small, widen with prompt answers and narrow with late ones. After 503s there is a
 //!   [rate] limit too, and after connections are refused, a limit on [those](connections).
 //! - A request is [repeated](repeats) only if others are being answered, and mostly out of one budget.
-//! - [Measurements](timing) may shorten a wait, but never lengthen it past [`LONGEST_WAIT`].
+//! - [Measurements](timing) may shorten a wait, but never lengthen it past [`LONGEST_WAIT`]. The one exception is
+//!   [a bulk transfer](patience) to a server that is known to be far behind.
 //! - The windows also slow the sources of load: logs write less often, and writers wait before they run.
 //!
 //! Nothing here can change what is true. It only decides when a request is sent.
 
 mod admission;
 mod connections;
+mod patience;
 mod rate;
 mod repeats;
 mod report;

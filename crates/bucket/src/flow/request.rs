@@ -77,7 +77,7 @@ impl Verb {
 }
 
 /// A bucket can fail or fill up in one direction alone, so each is judged apart.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Direction {
     Read,
     Write,

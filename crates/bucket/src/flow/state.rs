@@ -8,12 +8,13 @@ use host::{Instant, POLL_EVERY};
 use super::{
     Allowance, Class, ClassReport, Flight, LONGEST_WAIT, Limit, Report, Request, SMALL_BYTES, Verb,
     admission::{Admission, Path, Waiter, Windows},
+    patience::Patience,
     rate::Rate,
     repeats::Repeats,
     request::Direction,
     timing::{SLOWEST, Timing},
 };
-use crate::{Counts, Fault, NARROWEST_LINK};
+use crate::{Counts, Fault};
 
 /// A log, or a decision log, takes at most one in this many of the requests that we may send.
 const BATCH_SHARE: u32 = 8;
@@ -35,8 +36,7 @@ pub struct State {
     writing_since: Option<Instant>,
     /// When a request that had failed was last answered.
     retried_at: Option<Instant>,
-    /// By direction: until when bulk stragglers are taken to be slow and not lost, because one has ended late.
-    are_slow_until: [Instant; 2],
+    patience: Patience,
     /// How many hedges of writes have been refused since one was answered, and when the last was sent.
     refused_hedges: (u32, Instant),
     pub never_hedges: bool,
@@ -128,8 +128,8 @@ impl State {
         if flight.failures > 0 {
             self.retried_at = Some(now);
         }
-        if flight.path == Path::Slow && kind.is_transfer && !is_prompt && sent == flight.first_sent {
-            self.are_slow_until[kind.direction as usize] = now + 3 * LONGEST_WAIT;
+        if kind.is_transfer {
+            self.patience.note_answer(flight, sent, is_prompt, now);
         }
         if let Entry::Occupied(mut prefix) = self.admission.slow_prefixes.entry(request.prefix) {
             if !is_prompt {
@@ -244,7 +244,7 @@ impl State {
             flight.path = Path::Slow;
         }
         flight.has_met_an_outage |= self.silence(now) > 3 * self.timing.round_trip;
-        if flight.retry_at.is_none() && self.can_wait(flight, now) {
+        if flight.retry_at.is_none() && self.patience.holds(flight, now) {
             return false;
         }
         // Errors that come quickly look like refusals too, and votes are late unless writes are hedged through them.
@@ -263,16 +263,6 @@ impl State {
             self.repeats.note_repeat(flight);
         }
         may
-    }
-
-    /// A copy of a transfer takes as much of the link as the first. So if nobody is waiting, or if bulk
-    /// transfers on the slow path have been ending without one, there is none while a narrow link would explain the wait.
-    fn can_wait(&self, Flight { request, path, last_sent, .. }: &Flight, now: Instant) -> bool {
-        let are_slow = *path == Path::Slow && now < self.are_slow_until[request.kind().direction as usize];
-        let is_patient = request.class == Class::Background || request.class == Class::Bulk && are_slow;
-        // It may be lost all the same, and a client's large write may be waiting for it.
-        let patience = Duration::from_secs_f64(request.bytes as f64 / NARROWEST_LINK).min(3 * LONGEST_WAIT);
-        is_patient && request.is_transfer() && now - *last_sent < patience
     }
 
     /// A hedge is for a request that a client is waiting for, when its path has room to spare. It passes

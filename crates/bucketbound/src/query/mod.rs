@@ -3,9 +3,10 @@
 //! The past does not change, so a database whose node fails is simply asked again. Its rows are held
 //! back until the last has come, which is why none is ever printed twice.
 //!
-//! Each database gets a login of its own. Only there does the statement have that database's stored settings, and so
-//! mean what it does to the database's own clients.
+//! The owners answer for [all at once](fleet) where they can. Any other database gets a login of its own. Only there does
+//! the statement have that database's stored settings, and so mean what it does to the database's own clients.
 
+mod fleet;
 mod output;
 mod statement;
 
@@ -54,6 +55,7 @@ struct Query {
     /// The moment is given at login, since a database may have been dropped by now.
     options: String,
     format: Format,
+    answered: fleet::Answers,
 }
 
 /// A database's place in the output, and its rows to come.
@@ -70,7 +72,8 @@ pub async fn run(args: Args) -> Result<()> {
 
     let format = if args.json { Format::Json } else { Format::Csv };
     let options = format!("-c bucketbound.as_of={}", moment.replace(' ', "\\ "));
-    let query = Arc::new(Query { server, statement: args.sql, options, format });
+    let answered = fleet::ask(&server, &args.sql, &args.client.databases, &setting(&moment)).await;
+    let query = Arc::new(Query { server, statement: args.sql, options, format, answered });
     let workers = args.client.concurrency.get().min(count);
     let (names, (order, turns)) = (Arc::new(Mutex::new(names.into_iter())), mpsc::channel(AHEAD * workers));
     let _workers = JoinSet::from_iter((0..workers).map(|_| query.clone().work(names.clone(), order.clone())));
@@ -112,6 +115,10 @@ impl Query {
             let Some(name) = names.lock().next().inspect(|name| place.send((name.clone(), rows))) else {
                 return;
             };
+            if let Some(spool) = self.answered.spool(&name, self.format) {
+                let _ = answer.send(Ok(spool));
+                continue;
+            }
             let mut session = self.server.session(&name).with_options(&self.options);
             let _ = answer.send(session.stream(&self.statement, || Spool::new(&name, self.format)).await);
         }

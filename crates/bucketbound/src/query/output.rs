@@ -6,7 +6,7 @@ use std::{
 };
 
 use tempfile::SpooledTempFile;
-use tokio_postgres::{SimpleQueryMessage, SimpleQueryRow};
+use tokio_postgres::SimpleQueryMessage;
 
 use crate::client::printable;
 
@@ -34,14 +34,19 @@ impl Spool {
         Self { database: database.into(), format, columns: Vec::new(), rows }
     }
 
-    fn add(&mut self, row: &SimpleQueryRow) -> io::Result<()> {
-        let Ok(out) = &mut self.rows else { return Ok(()) };
-        let values = (0..row.len()).map(|column| row.try_get(column).ok().flatten());
-        let values = [Some(&*self.database)].into_iter().chain(values);
-        match self.format {
+    pub fn name_columns<'a>(&mut self, names: impl Iterator<Item = &'a str>) {
+        self.columns = [FIRST_COLUMN].into_iter().chain(names).map(String::from).collect();
+    }
+
+    pub fn add<'a>(&mut self, values: impl Iterator<Item = Option<&'a str>>) {
+        let Ok(out) = &mut self.rows else { return };
+        let values =
+            [Some(&*self.database)].into_iter().chain(values.map(|it| it.map(|text| -> &str { text })));
+        let written = match self.format {
             Format::Csv => write_csv(out, values),
             Format::Json => write_json(out, self.columns.iter().map(String::as_str).zip(values)),
-        }
+        };
+        written.unwrap_or_else(|error| self.rows = Err(error));
     }
 }
 
@@ -50,10 +55,11 @@ impl Extend<SimpleQueryMessage> for Spool {
         for message in messages {
             match message {
                 SimpleQueryMessage::RowDescription(columns) => {
-                    let names = [FIRST_COLUMN].into_iter().chain(columns.iter().map(|column| column.name()));
-                    self.columns = names.map(String::from).collect();
+                    self.name_columns(columns.iter().map(|column| column.name()));
                 }
-                SimpleQueryMessage::Row(row) => self.add(&row).unwrap_or_else(|error| self.rows = Err(error)),
+                SimpleQueryMessage::Row(row) => {
+                    self.add((0..row.len()).map(|at| row.try_get(at).ok().flatten()))
+                }
                 _ => {}
             }
         }

@@ -57,6 +57,18 @@ PREPARE p AS SELECT count(*) FROM invoices WHERE id = $1; EXECUTE p(2)
 COPY (SELECT database, count(*) FROM invoices GROUP BY 1 ORDER BY 1) TO STDOUT
 ";
 
+/// As Apache Superset writes them, but for the order.
+const CHARTS: &str = r#"
+SELECT c.relname FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE n.nspname = 'public' AND c.relkind IN ('v', 'f')
+SELECT attname, pg_catalog.format_type(atttypid, atttypmod), attnotnull FROM pg_catalog.pg_attribute WHERE attrelid = 'invoices'::regclass AND attnum > 0 ORDER BY attnum
+BEGIN; set search_path = "public"; SELECT DISTINCT database AS column_values FROM public.invoices ORDER BY 1 LIMIT 10001; ROLLBACK
+SELECT DATE_TRUNC('week', due) AS due, database AS database, sum(cents) AS "SUM(cents)", COUNT(*) AS count FROM public.invoices WHERE due >= TO_DATE('2026-01-25', 'YYYY-MM-DD') AND due < TO_TIMESTAMP('2026-02-15 00:00:00.000000', 'YYYY-MM-DD HH24:MI:SS.US') GROUP BY DATE_TRUNC('week', due), database ORDER BY "SUM(cents)" DESC, 1, 2 LIMIT 1000
+SELECT DATE_TRUNC('month', due) + INTERVAL '30 minutes' * FLOOR(EXTRACT(DAY FROM due) / 7) AS due, sum(cents) AS "SUM(cents)" FROM public.invoices GROUP BY DATE_TRUNC('month', due) + INTERVAL '30 minutes' * FLOOR(EXTRACT(DAY FROM due) / 7) ORDER BY 1 LIMIT 1000
+SELECT DATE_TRUNC('month', due) AS due, database AS database, sum(cents) AS "SUM(cents)" FROM public.invoices JOIN (SELECT database AS database__, sum(cents) AS mme_inner__ FROM public.invoices GROUP BY database ORDER BY sum(cents) DESC LIMIT 2) AS series_limit ON database = database__ GROUP BY DATE_TRUNC('month', due), database ORDER BY 1, 2 LIMIT 1000
+SELECT currency AS currency, AVG(cents) AS "AVG(cents)", count(DISTINCT database) AS "COUNT_DISTINCT(database)" FROM public.invoices WHERE paid IS false AND database IN ('m1', 'm3') GROUP BY currency ORDER BY 1 LIMIT 1000
+SELECT DATE_TRUNC('month', due) AS due, database AS database, sum(cents) AS "SUM(cents)" FROM (SELECT database, due, cents FROM invoices WHERE NOT paid) AS virtual_table GROUP BY DATE_TRUNC('month', due), database ORDER BY 1, 2 LIMIT 1000
+"#;
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_fleet_table_is_the_union_of_its_merchants() -> Result<()> {
     let servers = Servers::start().await?;
@@ -78,7 +90,7 @@ async fn a_fleet_table_is_the_union_of_its_merchants() -> Result<()> {
     pair.ours
         .run("IMPORT FOREIGN SCHEMA public FROM SERVER fleet INTO public OPTIONS (databases 'm*', like 'm1')")
         .await?;
-    for sql in QUERIES.trim().lines() {
+    for sql in QUERIES.trim().lines().chain(CHARTS.trim().lines()) {
         let request = Request { without_sources: true, ..Request::parse(sql) };
         match pair.compare(&request).await? {
             Verdict::Same(_) => {}
@@ -145,6 +157,7 @@ async fn no_merchant_is_left_out_silently_and_nothing_is_written() -> Result<()>
         ("INSERT INTO m5.t SELECT s FROM m2.t", ""),
         ("SELECT length(s) FROM bi.u", "54000"),
         ("SELECT sum(length(s)) FROM bi.u", "18000004"),
+        ("SELECT sum(floor(length(s)) + ceil(0.5) + position('y' IN s))::int FROM bi.u", "18000008"),
         ("SELECT length(s) FROM bi.u ORDER BY 1 DESC LIMIT 1", "6000000"),
         ("DROP FOREIGN TABLE bi.u; TABLE bi.u", "42P01"),
     ];

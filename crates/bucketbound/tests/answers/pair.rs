@@ -50,6 +50,10 @@ impl Servers {
         Ok(Pair { ours, real: Wire::connect(&self.postgres.address()).await? })
     }
 
+    pub async fn ours_in(&self, database: &str) -> Result<Wire> {
+        Wire::connect_to(&self.cluster.node(0).sql.to_string(), database).await
+    }
+
     /// Sessions in a new database of ours, and a new schema of PostgreSQL's.
     pub async fn pair(&self, number: u64) -> Result<Pair> {
         let Pair { mut ours, mut real } = self.pool(number).await?;

@@ -250,7 +250,7 @@ fn portable(oid: u32) -> u32 {
 }
 
 /// Whether there is an ORDER BY outside all brackets, or a comment that says that the order matters anyway.
-fn is_ordered(sql: &str) -> bool {
+pub fn is_ordered(sql: &str) -> bool {
     sql.contains("/* in order */")
         || sql
             .to_ascii_uppercase()

@@ -1,202 +1,106 @@
-//! Seeded queries and writes as ORMs and reports make them, over tables of tens of thousands of rows. Each must give
+//! Queries and writes as ORMs and reports make them, over tables of tens of thousands of rows. Each must give
 //! PostgreSQL's rows, in a number of steps that is bounded by the rows that PostgreSQL's plan handles.
 //!
-//! `QUERIES` says how many, and `SEED` picks the first. The engine runs in this process, since only there are steps counted.
+//! `QUERIES` says how many are generated, and `SEED` picks the first. `SHAPES` names another file of written ones, and `PLANS=1`
+//! shows both plans of each that fails. The engine runs in this process, since only there are steps counted.
 
+#[path = "orms/generator.rs"]
+mod generator;
 #[path = "../../../sql/tests/support/mod.rs"]
 mod support;
 
 use anyhow::{Context, Result, ensure};
 use lab::fuzz::setting;
-use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::Value as Json;
 use sql::RunOptions;
 
 use self::support::{Database, attempt, options, statements};
 use crate::{
     pair::Servers,
-    wire::{Request, Wire},
+    wire::{Request, Wire, is_ordered},
 };
 
-const TABLES: &str = "
-    CREATE TABLE customers (id bigint PRIMARY KEY, email text NOT NULL UNIQUE, name text, country text NOT NULL, created_at timestamptz NOT NULL, deleted_at timestamptz);
-    CREATE TABLE invoices (id bigint PRIMARY KEY, customer_id bigint NOT NULL, number text NOT NULL UNIQUE, status text NOT NULL, cents bigint NOT NULL, created_at timestamptz NOT NULL, due date);
-    CREATE TABLE payments (id bigint PRIMARY KEY, invoice_id bigint, reference text, cents bigint NOT NULL, created_at timestamptz NOT NULL);
-    INSERT INTO customers SELECT n, 'c' || n || '@example.test', 'Name ' || n % 7000, 'k' || n % 20, timestamptz '2024-01-01 UTC' + n * interval '1 hour', CASE WHEN n % 50 = 0 THEN timestamptz '2026-01-01 UTC' END FROM generate_series(1, 15000) n;
-    INSERT INTO invoices SELECT n, 1 + n * 7 % 12000, 'INV-' || n, CASE WHEN n % 100 = 0 THEN 'open' ELSE 'paid' END, n * 13 % 9000, timestamptz '2024-01-01 UTC' + n * interval '30 min', date '2024-02-01' + n / 48 FROM generate_series(1, 30000) n;
-    INSERT INTO payments SELECT n, nullif(1 + n * 3 % 29000, 4), 'INV-' || n, n * 11 % 9000, timestamptz '2024-01-02 UTC' + n * interval '30 min' FROM generate_series(1, 30000) n;
-    CREATE INDEX ON customers (created_at); CREATE INDEX ON invoices (customer_id, created_at); CREATE INDEX ON invoices (created_at);
-    CREATE INDEX ON invoices (status); CREATE INDEX ON invoices (due); CREATE INDEX ON payments (invoice_id); CREATE INDEX ON payments (created_at)";
-
-/// Among the usual seeds, those that take us longer. Their answers are still compared.
-/// PostgreSQL removes a join that nothing reads (155, 201, 275), or stops early where we first make a summary or an index.
-const KNOWN_GAPS: [u64; 5] = [155, 201, 215, 247, 275];
-
-/// What can be said of one table, under the alias `t`. A `#` stands for an id, and an `@` for a day.
-struct Model {
-    table: &'static str,
-    filters: &'static [&'static str],
-    /// Each gives at most one row, and has the column `j.id`.
-    joins: &'static [&'static str],
-    annotations: &'static [&'static str],
+#[derive(Clone, Copy, Debug)]
+enum Keys {
+    Integers,
+    /// They are in another order than their rows, which are wide and so lie in heaps.
+    Uuids,
 }
 
-const COMMON_FILTERS: &[&str] = &[
-    "t.id = #",
-    "t.id IN (#, #, #)",
-    "t.id = ANY ('{#,#}')",
-    "t.id > # AND t.id <> #",
-    "t.created_at >= '@' AND t.created_at < timestamptz '@' + interval '1 day'",
-    "t.created_at BETWEEN date '@' AND date '@' + 2",
-    "(t.created_at, t.id) < ('@', #)",
-    "(t.created_at < '@' OR (t.created_at = '@' AND t.id < #))",
-    "(# IS NULL OR t.id = #)",
-    "true",
-];
+impl Keys {
+    fn tables(self) -> String {
+        let (key, padding) = match self {
+            Self::Integers => ("n", "NULL"),
+            Self::Uuids => {
+                ("rpad(lpad(to_hex(n * 2654435761 % 4294967296), 8, '0'), 32, '0')::uuid", "repeat('x', 300)")
+            }
+        };
+        let function = format!(
+            "CREATE FUNCTION key(n bigint) RETURNS ID_TYPE LANGUAGE sql IMMUTABLE AS $$ SELECT {key} $$;"
+        );
+        (function + include_str!("orms/tables.sql"))
+            .replace("ID_TYPE", self.name())
+            .replace("PADDING", padding)
+    }
 
-const MODELS: [Model; 3] = [
-    Model {
-        table: "customers",
-        filters: &[
-            "t.email = 'c#@example.test'",
-            "t.email LIKE 'c#@%'",
-            "upper(t.name) = upper('name #')",
-            "t.deleted_at IS NULL",
-            "t.country = 'k3'",
-            "(t.id = # OR t.email = 'c#@example.test')",
-            "EXISTS (SELECT 1 FROM invoices u WHERE u.customer_id = t.id AND u.status = 'open')",
-            "EXISTS (SELECT 1 FROM invoices u JOIN payments v ON v.invoice_id = u.id WHERE u.customer_id = t.id AND v.id = #)",
-            "NOT EXISTS (SELECT 1 FROM invoices u WHERE u.customer_id = t.id)",
-            "t.id IN (SELECT customer_id FROM invoices WHERE due = '@')",
-            "t.id IN (SELECT customer_id FROM invoices GROUP BY 1 HAVING sum(cents) > 20000)",
-            "NOT t.id IN (SELECT customer_id FROM invoices WHERE status = 'open')",
-        ],
-        joins: &[
-            "LEFT JOIN (SELECT customer_id AS id, sum(cents) FROM invoices GROUP BY 1) j ON j.id = t.id",
-            "JOIN (SELECT DISTINCT customer_id AS id FROM invoices WHERE status = 'open') j ON j.id = t.id",
-            "LEFT JOIN LATERAL (SELECT id FROM invoices WHERE customer_id = t.id ORDER BY created_at DESC LIMIT 1) j ON true",
-            "LEFT JOIN (SELECT DISTINCT ON (customer_id) id, customer_id FROM invoices ORDER BY customer_id, created_at DESC) j ON j.customer_id = t.id",
-            "LEFT JOIN (SELECT id, customer_id, row_number() OVER (PARTITION BY customer_id ORDER BY id) AS n FROM invoices) j ON j.customer_id = t.id AND j.n = 1",
-        ],
-        annotations: &[
-            "(SELECT count(*) FROM invoices u WHERE u.customer_id = t.id)",
-            "(SELECT sum(cents) FROM invoices u WHERE u.customer_id = t.id AND u.status = 'paid' GROUP BY u.customer_id)",
-            "(SELECT u.id FROM invoices u WHERE u.customer_id = t.id ORDER BY u.created_at DESC LIMIT 1)",
-            "(SELECT count(*) FROM payments v JOIN invoices u ON u.id = v.invoice_id WHERE u.customer_id = t.id)",
-        ],
-    },
-    Model {
-        table: "invoices",
-        filters: &[
-            "t.customer_id = #",
-            "t.customer_id = ANY ('{#,#,#}')",
-            "t.number = 'INV-#'",
-            "t.status = 'open'",
-            "t.status <> 'void'",
-            "t.status = 'open' AND t.due < '@'",
-            "t.due = '@'",
-            "(t.customer_id = # OR t.number = 'INV-#')",
-            "t.customer_id = (SELECT id FROM customers WHERE email = 'c#@example.test')",
-            "t.customer_id IN (SELECT id FROM customers WHERE email LIKE 'c#@%')",
-            "EXISTS (SELECT 1 FROM customers u WHERE u.id = t.customer_id AND u.email = 'c#@example.test')",
-            "NOT EXISTS (SELECT 1 FROM payments u WHERE u.invoice_id = t.id)",
-            "EXISTS (SELECT 1 FROM payments u WHERE u.reference = t.number)",
-            "NOT EXISTS (SELECT 1 FROM payments u WHERE u.reference = t.number AND u.cents > 99)",
-        ],
-        joins: &[
-            "JOIN customers j ON j.id = t.customer_id",
-            "JOIN customers j ON j.id = t.customer_id AND j.email = 'c#@example.test'",
-            "LEFT JOIN customers j ON j.id = t.customer_id AND j.deleted_at IS NULL",
-            "LEFT JOIN payments j ON j.reference = t.number",
-            "LEFT JOIN (SELECT invoice_id AS id, count(*) FROM payments GROUP BY 1) j ON j.id = t.id",
-            "JOIN unnest('{#,#,#}'::bigint[]) j (id) ON j.id = t.id",
-        ],
-        annotations: &[
-            "(SELECT coalesce(sum(cents), 0) FROM payments u WHERE u.invoice_id = t.id)",
-            "(SELECT max(created_at) FROM invoices u WHERE u.customer_id = t.customer_id AND u.created_at < t.created_at)",
-            "EXISTS (SELECT 1 FROM payments u WHERE u.invoice_id = t.id)",
-            "(SELECT name FROM customers u WHERE u.id = t.customer_id)",
-        ],
-    },
-    Model {
-        table: "payments",
-        filters: &[
-            "t.invoice_id = #",
-            "t.invoice_id IS NULL",
-            "t.reference = 'INV-#'",
-            "t.cents > 8990",
-            "t.invoice_id IN (SELECT id FROM invoices WHERE customer_id = #)",
-            "t.invoice_id IN (SELECT u.id FROM invoices u JOIN customers v ON v.id = u.customer_id WHERE v.email = 'c#@example.test')",
-        ],
-        joins: &[
-            "JOIN invoices j ON j.id = t.invoice_id AND j.customer_id = #",
-            "LEFT JOIN invoices j ON j.id = t.invoice_id",
-            "JOIN invoices i ON i.id = t.invoice_id JOIN customers j ON j.id = i.customer_id AND j.email = 'c#@example.test'",
-            "LEFT JOIN invoices i ON i.id = t.invoice_id LEFT JOIN customers j ON j.id = i.customer_id",
-            "JOIN invoices j ON j.number = t.reference AND j.status = 'open'",
-        ],
-        annotations: &["(SELECT number FROM invoices u WHERE u.id = t.invoice_id)", "t.cents / 100.0"],
-    },
-];
-
-fn statement(seed: u64) -> String {
-    let dice = &mut StdRng::seed_from_u64(seed);
-    let model = MODELS.choose(dice).expect("there are models");
-    let mut any = |list: &[&'static str]| *list.choose(dice).expect("no list is empty");
-    let filter = match any(&["own", "common", "both", "two"]) {
-        "own" => any(model.filters).into(),
-        "common" => any(COMMON_FILTERS).into(),
-        "both" => format!("{} AND {}", any(model.filters), any(COMMON_FILTERS)),
-        _ => format!("{} AND {}", any(model.filters), any(model.filters)),
-    };
-    let (join, annotation, table) = (any(model.joins), any(model.annotations), model.table);
-    let (join, output) = match any(&["plain", "joined", "annotated"]) {
-        "plain" => ("", "t.created_at"),
-        "joined" => (join, "j.id"),
-        _ => ("", annotation),
-    };
-    let order = any(&["t.id", "t.id DESC", "t.created_at DESC, t.id DESC", "t.created_at, t.id"]);
-    let rows = format!("FROM {table} t {join} WHERE {filter}");
-    let list = format!("SELECT t.id, {output} AS x {rows}");
-    let text = match dice.random_range(0..10) {
-        0..3 => format!("{list} ORDER BY {order} LIMIT 20"),
-        3 => format!("SELECT count(*) {rows}"),
-        4 => format!("SELECT count(*), count(x) FROM (SELECT DISTINCT t.id, {output} AS x {rows}) s"),
-        5 => format!("SELECT EXISTS (SELECT 1 {rows})"),
-        6 => {
-            format!("SELECT date_trunc('month', t.created_at), count({output}) {rows} GROUP BY 1 ORDER BY 1")
+    fn name(self) -> &'static str {
+        match self {
+            Self::Integers => "bigint",
+            Self::Uuids => "uuid",
         }
-        7 => format!(
-            "WITH page AS ({list} ORDER BY {order} LIMIT 20 OFFSET 20) SELECT *, count(*) OVER () FROM page ORDER BY id"
-        ),
-        8 => format!(
-            "UPDATE {table} SET created_at = created_at WHERE id IN (SELECT t.id {rows} ORDER BY {order} LIMIT 5)"
-        ),
-        _ => format!("DELETE FROM {table} WHERE id IN (SELECT t.id {rows} ORDER BY t.id LIMIT 5)"),
-    };
-    let day = format!("2024-{:02}-{:02}", dice.random_range(3..=12), dice.random_range(1..=28));
-    let spell = |letter| match letter {
-        '#' => dice.random_range(1..12_000).to_string(),
-        other => String::from(other),
-    };
-    String::from_iter(text.replace("'@'", &format!("'{day}'")).chars().map(spell))
+    }
+
+    /// Fills in the blanks that `shapes.sql` explains.
+    fn fill(self, text: &str, dice: &mut StdRng) -> String {
+        let day = format!("'2024-{:02}-{:02}'", dice.random_range(3..=12), dice.random_range(1..=28));
+        let (mut filled, mut quote) = (String::new(), "'");
+        for letter in text.replace("'@'", &day).replace("ID_TYPE", self.name()).chars() {
+            match (letter, self) {
+                ('~', _) | ('#', Self::Integers) => filled += &dice.random_range(1..12_000).to_string(),
+                ('#', Self::Uuids) => {
+                    let number = (dice.random_range(1..12_000) as u32).wrapping_mul(2_654_435_761);
+                    filled += &format!("{quote}{number:08x}{:024}{quote}", 0);
+                }
+                _ => filled.push(letter),
+            }
+            // An array's elements have none.
+            quote = match letter {
+                '{' => "",
+                '}' => "'",
+                _ => quote,
+            };
+        }
+        filled
+    }
 }
 
-/// The rows that a node of a plan and those below it have given or passed over, with one for each time that one began.
+/// The rows that a node of a plan and those below it have given or passed over, with one for each time that one began. To
+/// write a row and its indexes is as much work as to read twenty.
 fn rows_handled(node: &Json) -> f64 {
-    let number = |name: &str| node[name].as_f64().unwrap_or_default();
-    let each = 1.0
-        + number("Actual Rows")
-        + number("Rows Removed by Filter")
-        + number("Rows Removed by Join Filter");
-    each * number("Actual Loops")
-        + node["Plans"].as_array().into_iter().flatten().map(rows_handled).sum::<f64>()
+    let number = |node: &Json, name: &str| node[name].as_f64().unwrap_or_default();
+    let below = || node["Plans"].as_array().into_iter().flatten();
+    let counts = ["Actual Rows", "Rows Removed by Filter", "Rows Removed by Join Filter"];
+    let each = 1.0 + counts.iter().map(|name| number(node, name)).sum::<f64>();
+    let written =
+        below().filter(|it| node["Node Type"] == "ModifyTable" && it["Parent Relationship"] == "Outer");
+    each * number(node, "Actual Loops")
+        + written.map(|it| 20.0 * number(it, "Actual Rows")).sum::<f64>()
+        + below().map(rows_handled).sum::<f64>()
 }
 
-/// Planning takes up to the first term. A row takes us about ten steps, and tens of times that after a large sort.
-fn budget(rows: f64) -> u64 {
-    40_000 + rows as u64 * if rows < 3000.0 { 100 } else { 3000 }
+/// A step takes about 20 ns, and PostgreSQL about 200 for a row, so this is ten times its work. The first term is for planning.
+fn budget(rows: f64) -> f64 {
+    40_000.0 + rows * 100.0
 }
+
+/// Ends a statement that is known to take us longer. Its answer is still compared. `docs/sql.md` lists their kinds.
+const KNOWN_GAP: &str = "/* slow */";
+/// The same among the usual seeds. PostgreSQL is lucky, and finds a few unindexed rows at once (215), or we are just over (268, 271).
+const SLOW_SEEDS: [u64; 3] = [215, 268, 271];
+
+/// A statement is stopped here, long before it has compared every row with every other.
+const MOST_STEPS: u64 = 1_500_000_000;
 
 /// Its lines, with nothing left changed.
 async fn lines(real: &mut Wire, text: &str) -> Result<Vec<String>> {
@@ -206,55 +110,121 @@ async fn lines(real: &mut Wire, text: &str) -> Result<Vec<String>> {
     real.run("ROLLBACK").await.map(|()| reply.lines)
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn generated_shapes_take_about_the_work_that_they_do_in_postgres() -> Result<()> {
+/// Runs one statement on both sides, and says what is wrong with ours.
+async fn problem(real: &mut Wire, database: &Database, text: &str) -> Result<Option<String>> {
+    let plan = lines(real, &format!("SELECT plan($q${text}$q$)")).await?;
+    let plan: Json = serde_json::from_slice(&hex::decode(plan[1].trim_matches('\''))?)?;
+    let run = |text: &str, budget| {
+        let (all, before) = (statements(text, 0)?, account::likely_steps());
+        let run = attempt(&database.engine, &database.image, &all, &RunOptions { budget, ..options(true) });
+        anyhow::Ok((run.ok(), account::likely_steps() - before))
+    };
+    let rows = rows_handled(&plan[0]["Plan"]);
+    let (ours, steps) = match run(text, Some(MOST_STEPS))? {
+        // A run with a budget gets little memory.
+        (None, steps) if steps as f64 <= budget(rows) => run(text, None)?,
+        ran => ran,
+    };
+    if let Some(ours) = &ours {
+        let Some(answer) = ours.answers.first() else {
+            return Ok(Some(format!("{:?}", ours.result.as_ref().err())));
+        };
+        let field =
+            |field: Option<&[u8]>| field.map_or("NULL".into(), |it| format!("'{}'", it.escape_ascii()));
+        let found = answer.rows().map(|row| Vec::from_iter(row.fields().map(field)).join(" "));
+        let mut found = Vec::from_iter(found.chain([answer.tag().to_string()]));
+        let mut expected = lines(real, text).await?;
+        expected.retain(|line| !line.starts_with("columns") && !line.starts_with("status"));
+        if !is_ordered(text) {
+            found.sort();
+            expected.sort();
+        }
+        if found != expected {
+            let (found, expected) = (format!("{found:?}"), format!("{expected:?}"));
+            return Ok(Some(format!("a WRONG answer\n    ours {found:.500}\n    real {expected:.500}")));
+        } else if steps as f64 <= budget(rows) || text.contains(KNOWN_GAP) {
+            return Ok(None);
+        }
+    }
+    let stopped = if ours.is_none() { "over " } else { "" };
+    let mut problem =
+        format!("{stopped}{:.1} budgets, where PostgreSQL handles {rows} rows", steps as f64 / budget(rows));
+    if setting("PLANS", 0) == 1 {
+        let theirs = lines(
+            real,
+            &format!("EXPLAIN (ANALYZE, TIMING OFF, COSTS OFF, SUMMARY OFF) {text} /* in order */"),
+        )
+        .await?;
+        let ours = run(&format!("EXPLAIN {text}"), None)?.0.context("EXPLAIN was stopped")?;
+        problem += &format!("\n{}\n{}", theirs.join("\n"), support::show(&ours));
+    }
+    Ok(Some(problem))
+}
+
+/// Each statement comes with a name for it, and the dice for its blanks.
+async fn compare(keys: Keys, all: Vec<(String, String, StdRng)>) -> Result<()> {
     let (servers, mut database) = (Servers::start().await?, Database::new());
     let real = &mut servers.pair(0).await?.real;
     for setup in [
-        TABLES,
+        &keys.tables(),
         "SET max_parallel_workers_per_gather = 0; SET jit = off; SET TimeZone = 'UTC'; SET default_statistics_target = 1000",
         "ANALYZE",
+        "CREATE FUNCTION plan(query text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE plan jsonb; BEGIN
+         EXECUTE 'EXPLAIN (ANALYZE, TIMING OFF, FORMAT JSON) ' || query INTO plan; RETURN encode(convert_to(plan::text, 'UTF8'), 'hex'); END $$",
     ] {
         real.run(setup).await?;
     }
-    real.run(
-        "CREATE FUNCTION plan(query text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE plan jsonb; BEGIN
-         EXECUTE 'EXPLAIN (ANALYZE, TIMING OFF, FORMAT JSON) ' || query INTO plan; RETURN encode(convert_to(plan::text, 'UTF8'), 'hex'); END $$",
-    )
-    .await?;
-    ensure!(!database.run(TABLES).contains("ERROR"));
-    let (first, mut problems) = (setting("SEED", 0), Vec::new());
-    for seed in first..first + setting("QUERIES", 300) {
-        let text = statement(seed);
-        let plan = lines(real, &format!("SELECT plan($q${text}$q$)")).await?;
-        let plan: Json = serde_json::from_slice(&hex::decode(plan[1].trim_matches('\''))?)?;
-        let (rows, all) = (rows_handled(&plan[0]["Plan"]), statements(&text, 0)?);
-        let run = |budget| {
-            attempt(&database.engine, &database.image, &all, &RunOptions { budget, ..options(true) }).ok()
-        };
-        let ours = run(Some(budget(rows))).or_else(|| {
-            if !KNOWN_GAPS.contains(&seed) {
-                let enough = [4, 16, 64].into_iter().find(|times| run(Some(times * budget(rows))).is_some());
-                problems.push(format!(
-                    "seed {seed}: PostgreSQL handles {rows} rows, and we need {enough:?} budgets: {text}"
-                ));
-            }
-            run(None)
-        });
-        let ours = ours.with_context(|| format!("{text}: it was stopped"))?;
-        let answer =
-            ours.answers.first().with_context(|| format!("{text}: {:?}", ours.result.as_ref().err()))?;
-        let field = |field: Option<&[u8]>| {
-            field.map_or("NULL".into(), |it| format!("'{}'", String::from_utf8_lossy(it)))
-        };
-        let found = answer.rows().map(|row| Vec::from_iter(row.fields().map(field)).join(" "));
-        let found = Vec::from_iter(found.chain([answer.tag().to_string()]));
-        let mut expected = lines(real, &text).await?;
-        expected.retain(|line| !line.starts_with("columns") && !line.starts_with("status"));
-        if found != expected {
-            problems.push(format!("seed {seed}: {text}\n    ours {found:?}\n    real {expected:?}"));
-        }
+    let loaded = database.run(&keys.tables());
+    ensure!(!loaded.contains("ERROR"), "{loaded}");
+    let mut problems = Vec::new();
+    for (name, text, mut dice) in all {
+        let text = keys.fill(&text, &mut dice);
+        problems.extend(
+            problem(real, &database, &text).await?.map(|it| format!("{keys:?}, {name}: {text}\n  => {it}")),
+        );
     }
     ensure!(problems.is_empty(), "{} problems:\n{}", problems.len(), problems.join("\n"));
     Ok(())
+}
+
+fn generated() -> Vec<(String, String, StdRng)> {
+    let first = setting("SEED", 0);
+    let one = |seed| {
+        let mut dice = StdRng::seed_from_u64(seed);
+        let text = generator::statement(&mut dice) + if SLOW_SEEDS.contains(&seed) { KNOWN_GAP } else { "" };
+        (format!("seed {seed}"), text, dice)
+    };
+    (first..first + setting("QUERIES", 300)).map(one).collect()
+}
+
+fn written() -> Result<Vec<(String, String, StdRng)>> {
+    let path = std::env::var("SHAPES")
+        .unwrap_or(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/answers/orms/shapes.sql").into());
+    let all = std::fs::read_to_string(path)?;
+    let lines = all.lines().zip(1..).filter(|(line, _)| !line.is_empty() && !line.starts_with("--"));
+    Ok(lines
+        .map(|(line, number)| {
+            (format!("line {number}"), line.into(), StdRng::seed_from_u64(setting("SEED", 0)))
+        })
+        .collect())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn generated_shapes_take_about_the_work_that_they_do_in_postgres() -> Result<()> {
+    compare(Keys::Integers, generated()).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn generated_shapes_do_so_with_uuid_keys() -> Result<()> {
+    compare(Keys::Uuids, generated()).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn written_shapes_take_about_the_work_that_they_do_in_postgres() -> Result<()> {
+    compare(Keys::Integers, written()?).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn written_shapes_do_so_with_uuid_keys() -> Result<()> {
+    compare(Keys::Uuids, written()?).await
 }

@@ -117,6 +117,18 @@ async fn psql_describes_everything() {
     .await;
 }
 
+/// It needs an older SQLAlchemy than Alembic is tried with.
+#[tokio::test]
+#[ignore = "needs the frameworks: run ./test applications"]
+async fn superset() {
+    prints_the_same(|server| {
+        let mut python = server.client(installed("superset/bin/python"));
+        python.arg(application("with_superset.py"));
+        python
+    })
+    .await;
+}
+
 macro_rules! cycles {
     ($($name:ident: $program:literal,)+) => {$(
         #[tokio::test]
@@ -129,6 +141,7 @@ macro_rules! cycles {
 
 cycles! {
     django: "with_django.py",
+    django_tenants: "with_django_tenants.py",
     alembic: "with_alembic.py",
     pgcli: "with_pgcli.py",
     procrastinate: "with_procrastinate.py",

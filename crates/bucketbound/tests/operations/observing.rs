@@ -253,3 +253,45 @@ async fn status_and_metrics_show_the_map_and_spares_serve_clients() -> Result<()
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_scan_is_shown_waiting_for_its_pages() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 1, &["--memory=192MiB", "--cache-size=1MB"])).await?;
+    let (mut scanner, mut admin) = (connect(&cluster, 0).await?, connect(&cluster, 0).await?);
+    insist(&mut admin, "CREATE DATABASE shop; CREATE TABLE shop.notes (note text)").await?;
+    // It is more than the caches hold.
+    for _ in 0..15 {
+        insist(
+            &mut admin,
+            "INSERT INTO shop.notes SELECT repeat(md5(i::text), 30) FROM generate_series(1, 10000) i",
+        )
+        .await?;
+    }
+    scanner.query("SET application_name = scanner; SET pg_stat_statements.track = top").await?;
+    // It has a thread of its own before it lacks a page, and keeps that to its end.
+    let scan =
+        "SELECT count(*) FROM generate_series(1, 9000000) UNION ALL SELECT count(note) FROM shop.notes";
+    for sql in [scan, &format!("BEGIN; DECLARE c CURSOR FOR {scan}; FETCH 2 c; COMMIT")] {
+        let is_seen = std::cell::Cell::new(false);
+        let mut watch = async || -> Result<()> {
+            for event in ["IS NULL", "= 'DataFileRead'"] {
+                let sql = format!(
+                    "SELECT FROM pg_stat_activity WHERE application_name = 'scanner' AND state = 'active' AND wait_event {event}"
+                );
+                while insist(&mut admin, &sql).await?[0].rows.is_empty() {}
+            }
+            is_seen.set(true);
+            std::future::pending().await
+        };
+        tokio::select! {
+            scanned = scanner.query(sql) => drop(scanned?),
+            failed = watch() => failed?,
+        }
+        assert!(is_seen.get(), "{sql} was never shown to wait");
+    }
+    let longest =
+        "SELECT bool_and(page_wait_time > 0) FROM pg_stat_statements WHERE query LIKE 'SELECT count%'";
+    assert_eq!(rows(&mut admin, longest).await?, r#"[["t"]]"#);
+    Ok(())
+}

@@ -18,6 +18,9 @@ use tokio::{
 
 use crate::support::*;
 
+const BY_OWNERS: &str = "SELECT cents FROM balances";
+const BY_LOGINS: &str = "SELECT cents FROM balances WHERE current_database() <> ''";
+
 fn query(addresses: &[SocketAddr], flags: &[&str], sql: &str) -> Command {
     let url = format!("postgres://{}", Vec::from_iter(addresses.iter().map(ToString::to_string)).join(","));
     let mut command = Command::new(BINARY);
@@ -60,21 +63,23 @@ async fn the_total_is_exact_while_payments_flow_and_a_node_dies() -> Result<()> 
         }
     };
     // Few at a time, so that many payments commit between the first database and the last.
-    let balances = async || {
-        let (code, rows, said) = run(&cluster, &["--concurrency", "2"], "SELECT cents FROM balances").await?;
+    let balances = async |sql| {
+        let (code, rows, said) = run(&cluster, &["--concurrency", "2"], sql).await?;
         assert_eq!((code, rows.lines().count()), (0, 1 + MERCHANTS), "{rows}{said}");
         let cents = rows.lines().skip(1).map(|row| row.split_once(',').unwrap().1.parse::<i64>().unwrap());
         assert_eq!(cents.sum::<i64>(), 1000 * MERCHANTS as i64, "{rows}{said}");
         anyhow::Ok((rows, said.split_once("as of ").unwrap().1.lines().next().unwrap().to_owned()))
     };
     let audits = async {
-        let (first, moment) = balances().await?;
-        for round in 0..6 {
+        let (first, moment) = balances(BY_OWNERS).await?;
+        for round in 0..12 {
             let victim = cluster.node(1 + round % 2);
-            tokio::try_join!(balances(), victim.restart(Cache::Empty))?;
+            tokio::try_join!(balances([BY_LOGINS, BY_OWNERS][round / 6]), victim.restart(Cache::Empty))?;
         }
-        assert_ne!(balances().await?.0, first, "no payment was made");
-        assert_eq!(run(&cluster, &["--as-of", &moment], "SELECT cents FROM balances").await?.1, first);
+        assert_ne!(balances(BY_LOGINS).await?.0, first, "no payment was made");
+        for sql in [BY_OWNERS, BY_LOGINS] {
+            assert_eq!(run(&cluster, &["--as-of", &moment], sql).await?.1, first);
+        }
         anyhow::Ok(())
     };
     tokio::select! {
@@ -231,5 +236,64 @@ async fn a_damaged_database_is_listed_and_fails_alone() -> Result<()> {
     let (code, rows, said) = run(&cluster, &[], "SELECT cents FROM balances").await?;
     assert_eq!((code, rows.lines().count()), (1, MERCHANTS), "{said}");
     assert!(said.contains("m01: ") && said.contains(&manifest), "{said}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_owners_give_what_logins_would_or_nothing() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 2)).await?;
+    create_merchants(&cluster, 3).await?;
+    let views = "CREATE SCHEMA postgres; CREATE TABLE postgres.own AS SELECT date '2027-01-31' AS day;
+        CREATE FUNCTION place() RETURNS text STABLE LANGUAGE plpgsql AS 'BEGIN RETURN current_database() || current_schema; END';
+        CREATE VIEW named AS SELECT place(), current_user AS who;
+        CREATE VIEW set AS SELECT current_setting('search_path') AS path";
+    for database in ["m00", "m01", "m02"] {
+        insist(&mut log_in(&cluster, 0, "postgres", database).await?, views).await?;
+    }
+    let mut client = connect(&cluster, 0).await?;
+    insist(&mut client, "DELETE FROM m01.balances; ALTER DATABASE m02 SET TimeZone = 'Asia/Tokyo'").await?;
+    let moment = ask(&mut client, "SELECT now()").await;
+    let cases = [
+        ("SELECT sum(cents), count(*) FROM balances", true),
+        (
+            "SELECT *, E'\"\\\\\\n' AS text, NULL AS none, ARRAY[1.50] AS list FROM public.balances ORDER BY 1 LIMIT 1",
+            true,
+        ),
+        ("SELECT day::timestamptz FROM own JOIN postgres.own AS same USING (day)", true),
+        ("TABLE named", false),
+        ("TABLE set", false),
+        ("SELECT count(*) FROM pg_tables", false),
+    ];
+    for (sql, is_gathered) in cases {
+        let each = format!("SET bucketbound.as_of = '{moment}'; EXECUTE $q${sql}$q$ ON DATABASES 'm*'");
+        let gathered = client.query(&each).await;
+        if !is_gathered {
+            assert_eq!(gathered.unwrap_err().code(), Some("0A000"), "{sql}");
+            continue;
+        }
+        assert_eq!(gathered?[1].rows.len(), 3, "{sql}");
+        let by_logins = format!("SELECT * FROM ({sql}) q WHERE current_database() <> ''");
+        let (first, second) = (
+            run(&cluster, &["--as-of", &moment], sql).await?,
+            run(&cluster, &["--as-of", &moment], &by_logins).await?,
+        );
+        assert!(first.0 == 0 && first == second, "{first:?} {second:?}");
+    }
+    let (_, rows, _) = run(&cluster, &[], "SELECT gen_random_uuid(), random() FROM own").await?;
+    let drawn = std::collections::BTreeSet::from_iter(rows.lines().flat_map(|row| row.split(',')));
+    assert_eq!(drawn.len(), 12, "{rows}");
+
+    let refusals = [
+        ("", "DELETE FROM balances", "0A000"),
+        ("", "TABLE m00.public.balances", "0A000"),
+        ("SET ROLE analyst;", BY_OWNERS, "42501"),
+    ];
+    insist(&mut connect(&cluster, 0).await?, "CREATE ROLE analyst; GRANT SELECT ON ALL DATABASES TO analyst")
+        .await?;
+    for (role, sql, state) in refusals {
+        let each = format!("{role} SET bucketbound.as_of = '{moment}'; EXECUTE '{sql}' ON DATABASES 'm*'");
+        assert_eq!(connect(&cluster, 0).await?.query(&each).await.unwrap_err().code(), Some(state), "{sql}");
+    }
     Ok(())
 }

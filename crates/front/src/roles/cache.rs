@@ -28,7 +28,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::{Notify, SetOnce};
 use values::{Result, fail};
 
-use super::{ROLES_DATABASE, Role, Stored, grant::Resolved, lenders, store};
+use super::{ROLES_DATABASE, Role, Stored, definers, grant::Resolved, store};
 use crate::{Backend, quota::Quota, registry::Registry};
 
 const ROUND_EVERY: Duration = Duration::from_millis(500);
@@ -59,7 +59,7 @@ pub struct Roles {
     /// What is set for every role, by database.
     databases: RwLock<Map<String, Stored>>,
     pub(super) resolved: Mutex<Resolved>,
-    pub(super) lenders: RwLock<lenders::Known>,
+    pub(super) definers: RwLock<definers::Known>,
     wake: Notify,
     /// The last [mark](Revocations), with when we asked for it. One session asks for all.
     last_mark: tokio::sync::Mutex<Option<(u64, Instant)>>,
@@ -120,7 +120,7 @@ impl Roles {
             state: Mutex::default(),
             databases: RwLock::default(),
             resolved: Mutex::default(),
-            lenders: RwLock::default(),
+            definers: RwLock::default(),
             wake: Notify::new(),
             last_mark: Default::default(),
             own_changes: Mutex::new(Quota::new(100, Duration::from_secs(1))),

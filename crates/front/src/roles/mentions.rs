@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use sql::Effect;
 use values::{Result, SqlState};
 
-use super::{ask_first, lenders, store};
+use super::{ask_first, definers, store};
 use crate::{Backend, Cancel, Reads, Routed, Terms, Transaction};
 
 /// A survey asks so many databases at once, and stores how far it has come after each step.
@@ -73,11 +73,11 @@ pub async fn named_in(
     as_of: Option<i64>,
     cancel: &Cancel,
 ) -> Result<Vec<Arc<str>>> {
-    let question = lenders::question(database.into(), Terms { as_of, ..Terms::default() });
+    let question = definers::question(database.into(), Terms { as_of, ..Terms::default() });
     let answer = ask_first(backend, question, cancel).await?;
     Ok(answer
         .iter()
-        .flat_map(lenders::notes_in)
+        .flat_map(definers::notes_in)
         .map(|(.., name)| name)
         .filter(|name| **name != *super::ADMINISTRATOR)
         .collect())

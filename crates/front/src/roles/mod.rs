@@ -7,9 +7,9 @@
 
 mod acting;
 mod cache;
+mod definers;
 pub mod details;
 mod grant;
-mod lenders;
 pub mod mentions;
 mod reading;
 pub mod store;

@@ -12,7 +12,7 @@ use pages::Image;
 use sql::{
     ALWAYS_THERE, Answer, Command, Sessions, Statement,
     scan::{Query, Scanned},
-    steering::{Awaited, Errand, Resumption, Steering},
+    steering::{Awaited, Resumption, Steering, Subrequest},
 };
 use values::{Result, SqlError, fail};
 
@@ -115,7 +115,7 @@ impl<B: Backend> Session<'_, B> {
     }
 
     async fn run_across(&mut self, call: &mut Call, first: Answer) -> Result<Answer> {
-        // An errand's mistake is none in the CALL's own text.
+        // A subrequest's mistake is none in the CALL's own text.
         self.position.presumed = Presumed::Nothing;
         let mut ended = self.run_transaction_of(call, Some(first)).await?;
         while ended.is_none() {
@@ -153,7 +153,7 @@ impl<B: Backend> Session<'_, B> {
         call: &mut Call,
         mut first: Option<Answer>,
     ) -> Result<Option<Answer>> {
-        // However many errands it has, they are one statement of the client's.
+        // However many subrequests it has, they are one statement of the client's.
         let mut time = call.limit;
         loop {
             let mut answer = match first.take() {
@@ -167,18 +167,18 @@ impl<B: Backend> Session<'_, B> {
                 }
             };
             let effects = answer.effects_mut();
-            let (errands, pause, failure) =
-                (std::mem::take(&mut effects.errands), effects.pause.take(), effects.failure.take());
+            let (subrequests, pause, failure) =
+                (std::mem::take(&mut effects.subrequests), effects.pause.take(), effects.failure.take());
             if !effects.settings.is_empty() {
                 return Err(SqlError::unsupported(
                     "SET in a procedure across databases",
                     "Send it from the client.",
                 ));
             }
-            let awaited = matches!(pause, Some((Awaited::Answer, _))).then_some(errands.len());
+            let awaited = matches!(pause, Some((Awaited::Answer, _))).then_some(subrequests.len());
             let most = self.pending.allowance().and(time);
-            for (errand, number) in errands.into_iter().zip(1..) {
-                self.run_errand(errand, awaited == Some(number)).await?;
+            for (subrequest, number) in subrequests.into_iter().zip(1..) {
+                self.run_subrequest(subrequest, awaited == Some(number)).await?;
                 self.pending.allow_at_most(most);
             }
             if !self.pending.is_empty() {
@@ -215,7 +215,11 @@ impl<B: Backend> Session<'_, B> {
         }
     }
 
-    async fn run_errand(&mut self, Errand { text, arguments }: Errand, is_awaited: bool) -> Result<()> {
+    async fn run_subrequest(
+        &mut self,
+        Subrequest { text, arguments }: Subrequest,
+        is_awaited: bool,
+    ) -> Result<()> {
         let given = arguments.iter().count();
         let mut statements = self.scan(&text, given).await?.0.into_iter();
         while let Some(scanned) = statements.next().transpose()? {

@@ -8,16 +8,15 @@ use std::{
 
 use futures::FutureExt;
 use sql::{
-    Activity, Answer, Occupation, SessionState, Sessions, Signal, Spent, Statement, Totals,
+    Activity, Answer, Occupation, SessionState, Sessions, Signal, Statement,
     scan::{Control, Query, Scanned},
 };
 use tokio::sync::MutexGuard;
 use values::{Result, SqlError, SqlState};
 
 use super::{Session, pending::Reply, transaction::Status};
-use crate::statistics::Sent;
 use crate::{
-    Backend, Outcome, Routed,
+    Backend, Routed,
     limits::Limit,
     registry::{Inquiry, Report, shown},
     roles::{Role, RoleId},
@@ -90,44 +89,6 @@ impl<B: Backend> Session<'_, B> {
         let application = self.settings.current.application_name();
         if activity.application != application {
             activity.application = application.into();
-        }
-    }
-
-    /// With no statements, it is a COMMIT's turn.
-    pub(super) fn track(&mut self, routed: &mut [Routed]) {
-        let mut statements = Vec::with_capacity(routed.len());
-        for Routed { database, statement, .. } in &mut *routed {
-            statements.push((database.clone(), statement.template.clone()));
-            if statement.sender.sends_views {
-                Arc::make_mut(statement.sender.view.get_or_insert_default()).is_timed = true;
-            }
-        }
-        let is_commit = routed.is_empty();
-        if is_commit {
-            statements.extend(self.used.last.clone().map(|database| (database, "COMMIT".into())));
-        }
-        self.pending.tracked = Some(Box::new(Sent { at: self.front.host.now(), statements, is_commit }));
-    }
-
-    /// Statements that went together share the time equally, since only their owners could tell them apart.
-    pub(super) fn record_usage(&self, sent: Sent, Outcome { answers, error, .. }: &Outcome) {
-        let (line, time, among) = (&self.seat.line, self.front.host.now() - sent.at, sent.statements.len());
-        let sum =
-            |of: fn(&Spent) -> Duration| answers.iter().filter_map(|it| it.spent.as_deref()).map(of).sum();
-        let spent = (!sql::format13::is_active())
-            .then(|| [sum(|it| it.on_processor), sum(|it| it.on_locks), sum(|it| it.on_pages)]);
-        let rows = answers.iter().map(|it| it.count).chain((sent.is_commit && error.is_none()).then_some(0));
-        for ((database, template), rows) in sent.statements.into_iter().zip(rows) {
-            // The others are our own, about roles and the like.
-            if !database.starts_with("pg_") {
-                let role = (line.role.clone(), line.identity.clone());
-                self.front.registry.statistics.record(
-                    role,
-                    database,
-                    &template,
-                    Totals::of_call(time, spent, among, rows),
-                );
-            }
         }
     }
 

@@ -10,7 +10,7 @@ use sql::{
     Reached, Statement,
     asking::{Attention, Client, Numbers, Question, Wants, hash},
     scan::{Control, Modes, Query, Scanned},
-    steering::Errand,
+    steering::Subrequest,
 };
 use values::Result;
 
@@ -36,10 +36,13 @@ pub struct Asked {
     templates: Vec<(u64, Wants)>,
     /// The hash of the last template that was sent without a look-up, and needed one.
     pub must_look_up: Option<u64>,
+    /// The databases that have asked for [keys](super::references) since the last commit, and what the latest has listed.
+    pub for_keys: Vec<Arc<str>>,
+    pub missing_keys: Vec<sql::across::MissingKeys>,
     /// The text that is being run, with the number of its statements.
     pub query: Option<(Arc<str>, usize)>,
     /// What the awaited statement has left to do.
-    pub errands: Vec<Errand>,
+    pub subrequests: Vec<Subrequest>,
 }
 
 /// What a pending statement keeps of its session, which has run ahead of it.
@@ -63,17 +66,20 @@ impl Asked {
 impl<B: Backend> Session<'_, B> {
     /// Whether a [plain](super::plain) request would lack something.
     pub(super) fn is_much_asked(&self) -> bool {
-        !self.asked.templates.is_empty() || self.asked.for_client
+        !self.asked.templates.is_empty() || self.asked.for_client || !self.asked.for_keys.is_empty()
     }
 
     pub(super) fn remember_need(&mut self, &Question { wants, template, ref database }: &Question) {
         self.asked.for_client |= wants.contains(Wants::CLIENT);
-        if wants.contains(Wants::LENDERS) {
-            self.access.doubt_lenders(database);
+        if wants.contains(Wants::DEFINERS) {
+            self.access.doubt_definers(database);
         }
         if wants == Wants::LOOK_UP {
             self.front.paths.note(database, template, false);
             self.asked.must_look_up = Some(template);
+        } else if wants == Wants::KEYS {
+            self.asked.for_keys.retain(|it| it != database);
+            self.asked.for_keys.push(database.clone());
         } else if !(Wants::OF_STRANGERS | Wants::AUDIT).contains(wants) {
             self.asked.templates.truncate(MOST_TEMPLATES - 1);
             self.asked.templates.insert(0, (template, wants));
@@ -129,9 +135,10 @@ impl<B: Backend> Session<'_, B> {
     /// Sends a batch again for as long as it is stopped by a question that the session can answer. Such a run has kept nothing.
     pub(super) async fn meet_needs(&mut self, batch: &mut Batch, way: Way, mut outcome: Outcome) -> Outcome {
         let mut tries = 0..MOST_RERUNS;
-        // Each database asks for an audit at most once.
-        while let Some(question) =
-            outcome.question().filter(|it| it.wants == Wants::AUDIT || tries.next().is_some())
+        // Each database asks for an audit, or for keys, at most once.
+        while let Some(question) = outcome
+            .question()
+            .filter(|it| [Wants::AUDIT, Wants::KEYS].contains(&it.wants) || tries.next().is_some())
         {
             let supplied = match way {
                 Way::Steps { .. } => {
@@ -191,11 +198,12 @@ impl<B: Backend> Session<'_, B> {
                 Wants::CLIENT if statement.sender.client.is_none() => {
                     self.as_at(index, |session| session.supply_client(statement));
                 }
-                Wants::LENDERS => {
-                    if !self.access.supply_lenders(database, statement, true) {
-                        self.look_up_lenders(routed).await?;
+                Wants::DEFINERS => {
+                    if !self.access.supply_definers(database, statement, true) {
+                        self.look_up_definers(routed).await?;
                     }
                 }
+                Wants::KEYS => statement.sender.may_be_asked -= Wants::KEYS,
                 Wants::SESSION if is_asker => {
                     statement.sender.may_be_asked -= Wants::SESSION;
                     self.as_at(index, |session| {
@@ -267,8 +275,8 @@ impl<B: Backend> Session<'_, B> {
     /// Runs the pending statements, and then what the last of them has left to do.
     pub(super) async fn await_stored_code(&mut self) -> Result<()> {
         let ran = self.run_pending_in_passing().await;
-        let errands = std::mem::take(&mut self.asked.errands);
-        for Errand { text, .. } in ran.map(|()| errands)? {
+        let subrequests = std::mem::take(&mut self.asked.subrequests);
+        for Subrequest { text, .. } in ran.map(|()| subrequests)? {
             for scanned in self.scan(&text, 0).await?.0 {
                 if let Scanned::Control(Control::Role { tag, changes, says_schema }) = scanned? {
                     says_schema.then(|| self.check_schemas_are_databases()).transpose()?;

@@ -63,7 +63,7 @@ impl<B: Backend> Session<'_, B> {
         if !self.access.confine(&routed.database, &mut routed.statement)? {
             Box::pin(self.resolve_grant(&mut routed)).await?;
         }
-        // A lookup shows neither the lenders that this transaction has made, nor those of the past.
+        // A lookup shows neither the definers that this transaction has made, nor those of the past.
         let has_own_view =
             !(self.block.changes.is_empty() && self.block.fresh_starts.is_empty()) || self.as_of().is_some();
         let is_exposed = self.is_in_block()
@@ -72,12 +72,12 @@ impl<B: Backend> Session<'_, B> {
             || routed.statement.copies_in();
         let may_be_asked = &mut routed.statement.sender.may_be_asked;
         let is_wary =
-            may_be_asked.contains(Wants::LENDERS) && (has_own_view || is_exposed && self.sees_schemas());
-        may_be_asked.remove(if has_own_view { Wants::LENDERS } else { Wants::empty() });
-        if !self.access.supply_lenders(&routed.database, &mut routed.statement, is_wary)
+            may_be_asked.contains(Wants::DEFINERS) && (has_own_view || is_exposed && self.sees_schemas());
+        may_be_asked.remove(if has_own_view { Wants::DEFINERS } else { Wants::empty() });
+        if !self.access.supply_definers(&routed.database, &mut routed.statement, is_wary)
             && self.launched.is_none()
         {
-            Box::pin(self.look_up_lenders(&mut routed)).await?;
+            Box::pin(self.look_up_definers(&mut routed)).await?;
         }
         // Only now, so that no grant is ever resolved by a leased read.
         routed.terms.reads = *self.block.reads.get_or_insert(self.settings.current.reads);
@@ -97,9 +97,9 @@ impl<B: Backend> Session<'_, B> {
         }
     }
 
-    pub(super) async fn look_up_lenders(&mut self, routed: &mut Routed) -> Result<()> {
+    pub(super) async fn look_up_definers(&mut self, routed: &mut Routed) -> Result<()> {
         let limit = self.timeout(Limit::StatementTimeout, &routed.database);
-        let look_up = pin!(self.access.look_up_lenders(&mut self.backend, routed, &self.cancel));
+        let look_up = pin!(self.access.look_up_definers(&mut self.backend, routed, &self.cancel));
         self.watch.limit(limit, &self.cancel, look_up).await
     }
 

@@ -60,7 +60,7 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// Where it goes unless it is looked up.
-    fn first_database<'q>(&'q self, query: &'q Query) -> &'q Arc<str> {
+    pub(super) fn first_database<'q>(&'q self, query: &'q Query) -> &'q Arc<str> {
         query
             .names
             .qualifier
@@ -85,7 +85,7 @@ impl<B: Backend> Session<'_, B> {
                 && is_doubted()
     }
 
-    fn place(&self) -> Place {
+    pub(super) fn place(&self) -> Place {
         let (settings, current) = (&self.settings.current, self.current_database().clone());
         let mut path = Vec::<Arc<str>>::new();
         for entry in settings.entries().filter(|_| !settings.sees_schemas) {

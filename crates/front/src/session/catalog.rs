@@ -85,7 +85,7 @@ impl<B: Backend> Session<'_, B> {
             let is_visible = self.is_visible(&name, &routed).await?;
             if is_visible && found.replace(name.clone()).is_some_and(|earlier| earlier != name) {
                 return Err(two_catalogs());
-            } else if !is_visible && !asked.is_exact {
+            } else if !is_visible && !asked.is_exact && self.may_mean_another(schemas, &asked.name).await? {
                 return Err(asked.refusal());
             }
         }

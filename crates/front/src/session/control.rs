@@ -37,6 +37,7 @@ pub fn columns(control: &Control) -> Option<Arc<[Column]>> {
     match control {
         Control::Show(name) => Some([column(settings::spelling(name), Type::Text)].into()),
         Control::Select(calls) => Some(calls.iter().map(of_call).collect()),
+        Control::Each { .. } => Some(sql::across::Gather::columns_of_each()),
         _ => None,
     }
 }
@@ -148,6 +149,9 @@ impl<B: Backend> Session<'_, B> {
             Control::Unlisten(channel) => self.unlisten(channel.as_deref()).map(|()| "UNLISTEN")?,
             Control::Import(import) => {
                 self.import_foreign_schema(import).boxed().await.map(|()| "IMPORT FOREIGN SCHEMA")?
+            }
+            Control::Each { query, databases } => {
+                return self.run_on_each(query, databases, reply).boxed().await;
             }
             Control::Nothing(tag) => tag,
             Control::Role { tag, changes, says_schema } => {

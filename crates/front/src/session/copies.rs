@@ -35,6 +35,10 @@ impl Copied {
         }
     }
 
+    pub fn has_written(&self, database: &Arc<str>) -> bool {
+        self.written.contains(database)
+    }
+
     pub fn has_read(&self) -> bool {
         !self.steps.is_empty()
     }

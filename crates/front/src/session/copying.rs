@@ -208,7 +208,7 @@ impl<B: Backend> Session<'_, B> {
         reply: Reply,
     ) -> Result<()> {
         let mut statement = self.statement(&copy.query, fields, TEXT);
-        statement.sender.may_be_asked &= sql::asking::Wants::OF_STRANGERS;
+        statement.sender.may_be_asked &= sql::asking::Wants::OF_STRANGERS | sql::asking::Wants::KEYS;
         (statement.expected_columns, statement.confined_to) = (Some(copy.columns), copy.confined_to);
         (statement.piece, statement.privileges) = (piece, self.access.privileges(&copy.database));
         let lines = &mut Arc::make_mut(statement.settings.get_or_insert_default()).lines;

@@ -33,7 +33,7 @@ impl<B: Backend> Session<'_, B> {
             settings,
             undone_settings,
             cursors,
-            errands,
+            subrequests,
             has_defined,
             may_have_deferred,
             // It has been learnt above, since a definition outweighs it.
@@ -43,19 +43,21 @@ impl<B: Backend> Session<'_, B> {
             failure: _,
             // The cursor or portal that is yet to get the rows keeps them.
             tables: _,
+            missing_keys,
         } = *effects;
         self.block.cursors_heard += u32::from(!cursors.is_empty());
         if let Some(place) = place {
             self.adopt_cursors(database, place, cursors, answer);
         }
         if *database == self.own {
-            self.asked.errands.extend(errands);
+            self.asked.subrequests.extend(subrequests);
             settings.into_iter().for_each(|setting| self.adopt_setting(setting));
         }
         undone_settings.iter().for_each(|name| self.settings.keep_name(name));
         if has_defined {
             self.note_stored_definition(database);
         }
+        self.asked.missing_keys = missing_keys;
         self.block.may_have_deferred |= may_have_deferred;
         notices
     }

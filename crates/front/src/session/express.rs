@@ -16,7 +16,7 @@
 use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
 
 use futures::FutureExt;
-use host::{Debts, Instant};
+use host::{Debts, Instant, Turn};
 use sql::Answer;
 use values::{Result, fail};
 
@@ -26,7 +26,7 @@ use super::{
     plain::{Gap, Plain, Script},
 };
 use crate::{
-    Backend, Direct, Outcome, Routed,
+    Backend, Direct, Front, Outcome, Routed,
     alarm::Alarm,
     form::{Blank, Lesson},
     limits::Limit,
@@ -140,6 +140,7 @@ impl<B: Backend> Session<'_, B> {
                 link.socket().recall();
                 break;
             };
+            self.has_turn = false;
             let (deadline, mut ending, mut is_alarmed) = (Some(began + time.0.min(PATIENCE)), None, false);
             has_waited = false;
             if is_lent {
@@ -258,16 +259,16 @@ impl<B: Backend> Session<'_, B> {
 
     /// `None` also if the role has to wait, for its turn or for its rights.
     fn read_in_turn(&mut self, input: &[u8], script: &mut Script, began: Instant) -> Option<Plain> {
-        let (merchant, debts) = (self.access.tenant(), &self.front.debts);
-        if !self.access.is_fresh() || merchant.as_ref().is_some_and(|it| debts.is_in_debt(it, began)) {
+        let (merchant, Front { host, debts, .. }) = (self.access.tenant(), self.front);
+        let must_queue = !self.has_turn && merchant.as_ref().is_some_and(|it| debts.is_in_debt(it, began));
+        if !self.access.is_fresh() || must_queue {
             return None;
         }
-        let plain = self.read_plain(input, script);
-        if let Some(merchant) = merchant
-            && let now = self.front.host.now()
-            && now - began > Debts::BRIEF
-        {
-            debts.charge(&merchant, now - began, now);
+        let Some(merchant) = merchant else { return self.read_plain(input, script) };
+        let (turn, plain) = (Turn::begin(host), self.read_plain(input, script));
+        let took = turn.time_taken(host);
+        if took > Debts::BRIEF {
+            debts.charge(&merchant, took, host.now());
         }
         plain
     }

@@ -40,6 +40,16 @@ pub fn binds<'a>(frame: Option<Frame<'a>>) -> Option<&'a str> {
     body.text().and_then(|_portal| body.text()).ok()
 }
 
+/// Drivers describe each BEGIN and COMMIT. If that took a whole turn, a merchant would be charged for every transaction.
+fn has_nothing_to_describe(prepared: &Prepared) -> bool {
+    use Control::{Begin, Commit, Release, Rollback, RollbackTo, Savepoint, Set, SetTransaction};
+    let Some(Scanned::Control(control)) = &prepared.statement else { return false };
+    let is_usual =
+        matches!(control, Begin { .. } | Commit { .. } | Rollback { .. } | Set { .. } | SetTransaction(_))
+            || matches!(control, Savepoint(_) | Release(_) | RollbackTo(_));
+    is_usual && prepared.declared.is_empty()
+}
+
 impl<B: Backend> Session<'_, B> {
     pub(super) async fn parse(&mut self, body: Fields<'_>, next: Option<Frame<'_>>) -> Result<()> {
         let (name, text, types) = body.parse()?;
@@ -200,7 +210,8 @@ impl<B: Backend> Session<'_, B> {
             Object::Statement(name) => self.statements.get(name)?.clone(),
             Object::Portal(name) => self.portals.get(name)?.prepared.clone(),
         };
-        self.spend_on(described.statement.as_ref(), TURN).await?;
+        let work = if has_nothing_to_describe(&described) { 1 } else { TURN };
+        self.spend_on(described.statement.as_ref(), work).await?;
         Box::pin(self.describe_now(object)).await
     }
 

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use host::{Debts, give_way};
+use host::{Debts, Turn, give_way};
 use sql::{
     ALWAYS_THERE, Engine, RunOptions, Stop,
     scan::{Control, Scanned, Scanner},
@@ -86,6 +86,27 @@ impl<'a, B: Backend> Session<'a, B> {
         }
     }
 
+    /// If the role is in debt, waits for a turn, and returns whether the request may still be plain. Read the usual way, it could
+    /// take more than a brief turn and be charged. Each request would then keep the next in debt, for as long as they came.
+    pub(super) async fn queue_at_rest(&mut self, link: &mut Link) -> bool {
+        let Front { host, debts, .. } = self.front;
+        if self.has_turn || !self.access.tenant().is_some_and(|it| debts.is_in_debt(&it, host.now())) {
+            return false;
+        }
+        Box::pin(async {
+            let abandon = self.abandon_after(link.due_and_hang_up().1);
+            tokio::select! {
+                biased;
+                () = self.await_turn() => {}
+                never = abandon => match never {},
+            }
+        })
+        .await;
+        self.has_turn = true;
+        // A session at rest would act as if these had come before its request.
+        !self.cancel.initialized() && self.front.registry.draining().is_none()
+    }
+
     /// Cancels whatever the session runs, once its client has hung up.
     pub(super) fn abandon_after<F: Future>(
         &self,
@@ -110,9 +131,13 @@ impl<'a, B: Backend> Session<'a, B> {
     /// Charges a merchant for its long turns, and for its brief ones unless a bucket round trip spaces them out.
     async fn feed_in_turns(&mut self, input: &[u8]) -> usize {
         self.turn_began = None;
+        let has_turn = std::mem::take(&mut self.has_turn);
         let Some(tenant) = self.access.tenant() else { return self.feed(input).await };
         Box::pin(async {
-            self.await_turn().await;
+            match has_turn {
+                true => self.turn_began = Some(self.front.host.now()),
+                false => self.await_turn().await,
+            }
             // Thousands may be ended at once, and none has had its turn.
             if let Some(why) = self.seat.line.ended.get().filter(|_| self.launched.is_none()) {
                 self.closed = Some(why.clone().into());
@@ -122,10 +147,10 @@ impl<'a, B: Backend> Session<'a, B> {
             let used = {
                 let mut feed = pin!(self.feed(input));
                 let timed = poll_fn(|context| {
-                    let (began, polled, now) = (host.now(), feed.as_mut().poll(context), host.now());
-                    unpaid = now - began;
-                    if unpaid > Debts::BRIEF {
-                        debts.charge(&tenant, std::mem::take(&mut unpaid), now);
+                    let (turn, polled) = (Turn::begin(host), feed.as_mut().poll(context));
+                    unpaid = turn.elapsed(host);
+                    if turn.time_taken(host) > Debts::BRIEF {
+                        debts.charge(&tenant, std::mem::take(&mut unpaid), host.now());
                     }
                     polled
                 });

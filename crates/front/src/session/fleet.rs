@@ -8,15 +8,33 @@ use std::pin::pin;
 use bytes::Bytes;
 use futures::FutureExt;
 use sql::{
-    Effect, Format, Formats, Leads, Naming, Piece, Privileges, Reached, Statement,
-    across::{Excerpt, Gather, OfFleet},
+    ALWAYS_THERE, Answer, Effect, Format, Formats, Leads, Naming, PUBLIC, Piece, Privileges, Reached,
+    Statement,
+    across::{Excerpt, Gather, MAX_BROUGHT_BYTES, OfFleet},
     asking::Wants,
-    scan::{Import, Scanned},
+    scan::{Import, Names, Query, Scanned, Scanner},
 };
 use values::{Result, SqlError, SqlState, fail};
 
 use super::{Session, TEXT, pending::Reply};
 use crate::{Backend, Terms};
+
+/// Whether it is a query that says nothing of catalogs, functions, sessions or other databases.
+fn reads_only_tables(query: &Query) -> bool {
+    let Names { public, unqualified, other_tables, .. } = query.names;
+    (query.effect, query.parameters) == (Effect::Read, 0)
+        && query.may_spread()
+        && query.cursor.is_none()
+        && !query.is_explain_analyze()
+        && query.names
+            == Names {
+                public,
+                unqualified,
+                other_tables,
+                spelt: query.names.spelt.clone(),
+                ..Names::default()
+            }
+}
 
 impl<B: Backend> Session<'_, B> {
     pub(super) fn check_may_read_fleet(&self) -> Result<()> {
@@ -48,7 +66,6 @@ impl<B: Backend> Session<'_, B> {
         whole: &Statement,
         most_bytes: usize,
     ) -> Result<Bytes> {
-        let Some(moment) = self.as_of() else { fail!(INTERNAL, "a fleet table is read at no moment") };
         let is_agreed = self.settings.current.as_of.is_none() && self.block.has_agreed_moment;
         let privileges = self.access.privileges_on_all();
         let is_bound =
@@ -77,10 +94,62 @@ impl<B: Backend> Session<'_, B> {
             part: statement(rows),
             merge: fleet.merge.as_ref().map(&mut statement),
             most_bytes,
+            keeps_answers: false,
         };
-        let (terms, limit) = (Terms { as_of: Some(moment), ..self.terms(&fleet.except) }, self.time_limit());
+        self.ask_owners(gather, is_agreed).await
+    }
+
+    async fn ask_owners(&mut self, gather: Gather, is_agreed: bool) -> Result<Bytes> {
+        let Some(moment) = self.as_of() else { fail!(INTERNAL, "a fleet table is read at no moment") };
+        let (terms, limit) = (Terms { as_of: Some(moment), ..self.terms(&gather.except) }, self.time_limit());
         let gathered = pin!(self.backend.gather(gather, terms, is_agreed, &self.cancel));
         self.watch.limit(limit, &self.cancel, gathered).await
+    }
+
+    /// The query means what it would on a connection to each database that has this session's settings. Whatever needs
+    /// more of such a connection is refused, here or by the owner that meets it.
+    pub(super) async fn run_on_each(&mut self, text: &str, databases: &[String], reply: Reply) -> Result<()> {
+        if !self.access.is_administrator() {
+            fail!(INSUFFICIENT_PRIVILEGE, "must be superuser to run a query on other databases");
+        }
+        let text = text.to_owned();
+        let scanned = self.work_out(move || {
+            let mut statements = Vec::new();
+            Scanner::default().seeing_schemas(true).scan(&text, 0, &mut statements)?;
+            statements.into_iter().collect::<Result<Vec<_>>>()
+        });
+        let scanned = scanned.await?;
+        let is_usual = *self.own == *ALWAYS_THERE
+            && self.settings.current.entries().eq(["$user", PUBLIC])
+            && self.settings.current.as_of.is_some()
+            && !sql::format13::is_active();
+        let query = match &scanned[..] {
+            [Scanned::Query(query)] if is_usual && reads_only_tables(query) => query,
+            _ => {
+                let hint = "It takes one query of tables, on a connection to postgres that has set bucketbound.as_of and no search_path.";
+                return Err(SqlError::unsupported("this use of EXECUTE ON DATABASES", hint));
+            }
+        };
+        self.run_pending_in_passing().await?;
+        let mut part = self.statement(query, query.literals.clone(), TEXT);
+        part.naming = Naming { reached: Reached::ByConnection, sees_schemas: true, ..Naming::default() };
+        (part.sender.may_be_asked, part.sender.client) = (Wants::OF_OWN_DATABASE, None);
+        (part.if_writes, part.piece) =
+            (sql::IfWrites::Refuse, Piece::Part { most_bytes: MAX_BROUGHT_BYTES as u32 });
+        let gather = Gather {
+            databases: databases.into(),
+            except: self.own.clone(),
+            names: None,
+            part,
+            merge: None,
+            most_bytes: MAX_BROUGHT_BYTES,
+            keeps_answers: true,
+        };
+        let rows = self.ask_owners(gather, false).await?;
+        self.make_room(rows.len()).await?;
+        self.answer(reply, Answer::of_each(rows));
+        self.count_replies();
+        Ok(())
     }
 
     pub(super) async fn import_foreign_schema(&mut self, import: &Import) -> Result<()> {

@@ -52,6 +52,7 @@ mod presumed;
 pub mod procedure;
 mod provisional;
 mod publications;
+mod references;
 mod replication;
 mod rerun;
 mod revision;
@@ -62,6 +63,7 @@ mod snapshot;
 mod staging;
 mod totals;
 mod transaction;
+mod usage;
 mod view;
 mod watermark;
 
@@ -191,6 +193,8 @@ struct Session<'a, B: Backend> {
     spent: u32,
     /// When that was, if this is a merchant's session. Its turns are timed as well as counted.
     turn_began: Option<Instant>,
+    /// Its next request has waited in its role's line already.
+    has_turn: bool,
 }
 
 #[repr(C)]
@@ -267,6 +271,7 @@ impl<'a, B: Backend> Session<'a, B> {
             memory,
             spent: 0,
             turn_began: None,
+            has_turn: false,
         }
     }
 
@@ -306,6 +311,9 @@ impl<'a, B: Backend> Session<'a, B> {
                     self.receive(link).await?;
                 }
                 self.check_role().await?;
+                if self.is_at_rest() && self.queue_at_rest(link).await {
+                    continue;
+                }
             }
             self.backend.set_patient(self.is_debezium());
             let used = self.feed_while_connected(link).await;
@@ -666,6 +674,7 @@ impl<'a, B: Backend> Session<'a, B> {
         statement.sender.may_be_asked = self.may_be_asked(statement.naming.reached);
         statement.sender.may_be_asked.set(sql::asking::Wants::LOOK_UP, query.may_spread());
         statement.sender.sends_views = !sql::format13::is_active();
+        statement.sender.may_be_asked.set(sql::asking::Wants::KEYS, statement.sender.sends_views);
         statement
     }
 
@@ -692,7 +701,10 @@ impl<'a, B: Backend> Session<'a, B> {
         reply: Reply,
     ) -> Result<()> {
         match self.must_look_up(query, &statement.naming) {
-            true => self.send_across(database, statement, query, reply).boxed().await,
+            true => self.send_across_tracked(database, statement, query, reply).boxed().await,
+            false if self.may_refer_elsewhere(query) => {
+                self.send_referring(database, statement, query, reply).boxed().await
+            }
             false => self.send_to_one(database, statement, query, reply).await,
         }
     }
@@ -723,6 +735,13 @@ impl<'a, B: Backend> Session<'a, B> {
         }
         if query.may_change_schema && self.awaits_reading() {
             Box::pin(self.run_pending_in_passing()).await?;
+        }
+        // A whole transaction goes back if its pending statements ask for keys. Any other must find out now.
+        if query.sets_constraints()
+            && (self.may_lack_keys() || self.block.interactive.is_some() || !self.may_have_arrived_whole())
+        {
+            Box::pin(self.run_pending_in_passing()).await?;
+            self.fetch_keys().boxed().await?;
         }
         let mut is_awaited = false;
         match database {

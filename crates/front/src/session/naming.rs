@@ -34,7 +34,11 @@ impl<B: Backend> Session<'_, B> {
         if self.is_spread(query) {
             return Ok(query.names.qualifier.as_ref().or(Some(self.current_database())));
         }
-        let database = query.names.resolve(&self.own, self.current_database())?;
+        let database = match query.names.resolve(&self.own, self.current_database()) {
+            // Any will do until its [references](super::references) have been looked up.
+            Err(_) if query.may_refer() => query.names.qualifier.as_ref().or(Some(self.current_database())),
+            resolved => resolved?,
+        };
         if query.drops_database && settings.sees_schemas && database == Some(&self.own) {
             self.check_access(|access| access.check(&self.own, query))?;
             fail!(OBJECT_IN_USE, "cannot drop the currently open database");

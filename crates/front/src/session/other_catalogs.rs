@@ -4,7 +4,10 @@
 
 use std::{pin::pin, sync::Arc};
 
-use sql::{ALWAYS_THERE, Arguments, Effect, Naming, Reached, SessionNames, Statement, oids, scan::Search};
+use sql::{
+    ALWAYS_THERE, Arguments, Effect, Naming, PUBLIC, Reached, SessionNames, Statement, oids,
+    scan::{Schemas, Search},
+};
 use values::{Result, SqlError, SqlState};
 
 use super::{Session, oids::may_have};
@@ -36,6 +39,22 @@ impl<B: Backend> Session<'_, B> {
             ));
         }
         Ok(())
+    }
+
+    /// For an inexact name that no database has. django-tenants asks whether a new tenant's is taken in any case.
+    pub(super) async fn may_mean_another(&mut self, schemas: &Schemas, name: &str) -> Result<bool> {
+        let is_same = |other: &str| {
+            other.to_uppercase() == name.to_uppercase() || other.to_lowercase() == name.to_lowercase()
+        };
+        // The catalogs show a database's other schemas with a dot, and a transaction's own databases are not listed yet.
+        if !schemas.filters.iter().all(|it| it.only_ignores_case())
+            || name.contains('.')
+            || [PUBLIC, ALWAYS_THERE].into_iter().any(is_same)
+            || !self.block.changes.is_empty()
+        {
+            return Ok(true);
+        }
+        Ok(self.other_databases(&self.own.clone()).await?.iter().any(|other| is_same(other)))
     }
 
     /// For moved oids that lie in the range of `database`, with nothing to say that they are from there. They may have come

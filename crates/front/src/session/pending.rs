@@ -148,12 +148,18 @@ pub struct Pending {
     /// The same, if its answer was to give it its types.
     pub left_untyped: Option<Arc<Prepared>>,
     /// Those that are with the backend, if `pg_stat_statements.track` is on.
-    pub tracked: Option<Box<crate::statistics::Sent>>,
+    pub tracked: Option<Box<super::usage::Sent>>,
+    pub spread: Vec<super::usage::Spread>,
 }
 
 impl Pending {
     pub fn is_empty(&self) -> bool {
         self.gaps.is_empty()
+    }
+
+    /// Whether the client is shown nothing of this one's answer.
+    pub fn is_for_session(&self, at: usize) -> bool {
+        self.gaps.get(at).is_some_and(|gap| matches!(gap.reply, Reply::Silent | Reply::Kept))
     }
 
     pub fn len(&self) -> usize {
@@ -312,6 +318,9 @@ impl<B: Backend> Session<'_, B> {
         routed.statement.timeout = timeout;
         if routed.statement.flow == Flow::Run {
             routed.statement.savepoint = self.block.savepoints;
+        }
+        if self.asked.for_keys.contains(&routed.database) {
+            routed.statement.sender.may_be_asked -= sql::asking::Wants::KEYS;
         }
         self.show_cursors(&mut routed, &reply);
         let pending = &mut self.pending;

@@ -328,7 +328,7 @@ impl<'r, B: Backend> Reader<'r, '_, B> {
             || session.access.is_frozen(&database)
             || session.may_mean_users_database(&database, &statement.naming)
             || !session.access.confine(&database, statement).ok()?
-            || !session.access.supply_lenders(&database, statement, false)
+            || !session.access.supply_definers(&database, statement, false)
         {
             return None;
         }

@@ -100,7 +100,7 @@ impl<B: Backend> Session<'_, B> {
         self.check_access(|access| access.check_reading(&database))?;
         let resumption = pause.map(|(_, frame)| Resumption { frame, answer: None });
         (statement.steering, statement.is_unaudited) = (Steering::Alone(resumption.map(Arc::new)), true);
-        statement.sender.may_be_asked &= sql::asking::Wants::LENDERS;
+        statement.sender.may_be_asked &= sql::asking::Wants::DEFINERS;
         let (now, received) = (self.now(), statement.now + statement.elapsed);
         (statement.now, statement.elapsed, statement.seed) = (now, received - now, self.front.host.random());
         self.block.number = None;

@@ -352,6 +352,7 @@ impl<B: Backend> Session<'_, B> {
             || has_steps && self.pending.is_program()
             || has_steps && self.block.copied.has_read()
             || self.block.copied.writes_what_it_read()
+            || ending == Ending::Commit && self.may_lack_keys()
         {
             self.block.interactive = Some(self.backend.begin());
             return Box::pin(self.end_interactive(ending, check)).await;
@@ -469,6 +470,14 @@ impl<B: Backend> Session<'_, B> {
         }
         loop {
             let heard = self.block.changes.len();
+            if self.may_lack_keys() {
+                self.run_pending_in_passing().await?;
+                if let Err(error) = self.fetch_keys().boxed().await {
+                    let error = self.vouch().await.err().unwrap_or(error);
+                    self.block.interactive = None;
+                    return Ok(Some(error));
+                }
+            }
             if let Some(ended) = self.try_committing(announced, check.clone()).await? {
                 return Ok(ended);
             }
@@ -618,11 +627,12 @@ impl<B: Backend> Session<'_, B> {
 
     pub(super) fn forget_transaction(&mut self, committed: bool) {
         if committed {
+            self.asked.for_keys.clear();
             self.block
                 .changes
                 .iter()
                 .flat_map(|it| &it.database)
-                .for_each(|it| self.access.forget_lenders(it));
+                .for_each(|it| self.access.forget_definers(it));
             self.report_changes("committed");
             self.listening.iter_mut().for_each(|it| it.may_have_notified |= self.block.has_written);
             self.block.guesses.iter().filter_map(Weak::upgrade).for_each(|it| it.confirm_types());

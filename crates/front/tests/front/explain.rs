@@ -51,7 +51,7 @@ async fn tracked_statements_are_counted_by_their_templates_and_only_so_many() {
 }
 
 #[tokio::test]
-async fn every_format_has_the_rows_of_each_scan() {
+async fn every_format_has_the_rows_of_each_step() {
     let (_server, mut wire) = Server::with_table().await;
     wire.check("Q INSERT INTO t SELECT generate_series(1, 7)", "C(INSERT 0 7) Z(I)").await;
     for (format, label) in [
@@ -60,10 +60,10 @@ async fn every_format_has_the_rows_of_each_scan() {
         ("XML", "<Actual-Rows>"),
         ("YAML", "Actual Rows: "),
     ] {
-        wire.send(&format!("Q EXPLAIN (ANALYZE, FORMAT {format}) SELECT * FROM t WHERE a % 2 = 0")).await;
+        wire.send(&format!("Q EXPLAIN (ANALYZE, FORMAT {format}) SELECT a % 3 FROM t WHERE a <> 4 GROUP BY 1 ORDER BY count(*) LIMIT 2")).await;
         let reply = wire.receive_until_ready(1).await;
         let counts = Vec::from_iter(reply.split(label).skip(1).map(|rest| &rest[..1]));
-        assert_eq!(counts, ["3", "7"], "{reply}");
+        assert_eq!(counts, ["2", "7", "6", "3", "3", "2"], "{reply}");
     }
 }
 

@@ -8,7 +8,7 @@ use postgres_protocol::{IsNull, message::frontend};
 
 use crate::{
     Server,
-    databases::Fault,
+    databases::{Caller, Fault},
     wire::{Wire, startup},
 };
 
@@ -21,6 +21,10 @@ async fn merchant() -> (Server, Wire) {
 
 async fn merchant_with(parameters: &[&str]) -> (Server, Wire) {
     let server = Server::new(Config { transit_bytes: Some(32 * MIB), ..Config::default() });
+    merchant_of(server, parameters).await
+}
+
+async fn merchant_of(server: Server, parameters: &[&str]) -> (Server, Wire) {
     let set_up = "Q CREATE DATABASE m; CREATE TABLE m.t (a int); CREATE USER m; GRANT ALL ON DATABASE m TO m";
     let mut administrator = server.connect().await;
     administrator.check(set_up, "C(CREATE DATABASE) C(CREATE TABLE) C(CREATE ROLE) C(GRANT) Z(I)").await;
@@ -253,6 +257,43 @@ async fn the_sessions_of_a_role_in_debt_end_when_their_clients_have_gone() {
         assert!(began.elapsed() < Duration::from_secs(20), "{replies}");
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
+}
+
+#[tokio::test]
+async fn a_request_that_has_waited_for_its_roles_debt_is_still_plain_unless_it_was_canceled() {
+    let (server, mut merchant) = merchant().await;
+    let overspend = || server.front.debts.charge("\0m", Duration::from_secs(1), server.host.now());
+    merchant.check("Q INSERT INTO t VALUES (1)", "C(INSERT 0 1) Z(I)").await;
+    let (launches, began) = (server.databases.launches(), std::time::Instant::now());
+    overspend();
+    merchant.check("Q INSERT INTO t VALUES (2)", "C(INSERT 0 1) Z(I)").await;
+    assert!(began.elapsed() > Duration::from_millis(800));
+    assert_eq!(server.databases.launches(), launches + 1);
+
+    let mut administrator = server.connect().await;
+    overspend();
+    server.databases.fail_next(Fault::Hang);
+    merchant.send("Q INSERT INTO t VALUES (3)").await;
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    let cancel = "Q SELECT pg_cancel_backend(pid) AS sent FROM pg_stat_activity WHERE usename = 'm'";
+    administrator.check(cancel, "T(sent:16) D(t) C(SELECT 1) Z(I)").await;
+    merchant.expect("E(57014) Z(I)").await;
+    assert_eq!(server.databases.launches(), launches + 1);
+}
+
+/// Work takes no time on this clock, so only a turn that is used up can be charged.
+#[tokio::test(start_paused = true)]
+async fn a_driver_that_describes_each_begin_and_commit_runs_into_no_debt() {
+    let mut draws = 0..;
+    let host = host::Host::paused(move || draws.next().unwrap());
+    let server = Server::on(host, Default::default(), Config::default(), Caller::Duties);
+    let (server, mut merchant) = merchant_of(server, &["user", "m"]).await;
+    let began = server.host.now();
+    for (text, status) in [("BEGIN", 'T'), ("COMMIT", 'I')].repeat(200) {
+        let request = format!("P - {text} | B - - | DP - | E - | S");
+        merchant.check(&request, &format!("1 2 n C({text}) Z({status})")).await;
+    }
+    assert_eq!(server.host.now() - began, Duration::ZERO);
 }
 
 /// Each is charged a quarter of a millisecond, of the fifth of a thread that a role may take.

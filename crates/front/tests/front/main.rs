@@ -43,6 +43,7 @@ use crate::{
 struct Server {
     front: Arc<Front>,
     databases: Databases,
+    host: Host,
 }
 
 impl Server {
@@ -51,9 +52,13 @@ impl Server {
     }
 
     fn over(databases: Databases, config: Config, duties: Caller) -> Self {
-        let front = Front::new(Host::real(), config);
+        Self::on(Host::real(), databases, config, duties)
+    }
+
+    fn on(host: Host, databases: Databases, config: Config, duties: Caller) -> Self {
+        let front = Front::new(host.clone(), config);
         tokio::spawn(front.duties(databases.called_by(duties)));
-        Self { front, databases }
+        Self { front, databases, host }
     }
 
     fn accept(&self) -> (DuplexStream, tokio::task::JoinHandle<()>) {

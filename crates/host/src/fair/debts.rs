@@ -19,7 +19,7 @@ use crate::{Host, Instant, Map};
 const PAID_OFF_IN: u32 = 5;
 /// And 20 ms at once, after a rest.
 const CREDIT: Duration = Duration::from_millis(100);
-/// A turn can seem long only because its thread was not running, so no debt is held for longer.
+/// A long turn counts a pause of its thread too, so no debt is held for longer.
 const MOST_DEBT: Duration = Duration::from_secs(1);
 /// All tenants together may take a quarter of the threads.
 const ALL_PAID_OFF_IN: u32 = 4;

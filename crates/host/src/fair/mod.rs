@@ -11,6 +11,7 @@ mod admission;
 mod debts;
 mod queue;
 mod threads;
+mod turn;
 mod under_way;
 
 use std::{future::poll_fn, task::Poll};
@@ -19,6 +20,7 @@ pub use admission::{Admission, Queued, Stage};
 pub use debts::Debts;
 pub use queue::FairQueue;
 pub use threads::{TenantThreads, Thread};
+pub use turn::Turn;
 pub use under_way::{Counted, UnderWay};
 
 /// Lets other tasks run first. Unlike tokio's `yield_now`, it needs no runtime.

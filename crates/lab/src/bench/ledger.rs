@@ -5,8 +5,13 @@
 //! only ids and fates need remembering.
 
 use std::{
+    collections::HashSet,
     ops::Range,
-    sync::atomic::{AtomicI64, AtomicU32, Ordering::Relaxed},
+    sync::{
+        OnceLock,
+        atomic::{AtomicI64, AtomicU32, Ordering::Relaxed},
+    },
+    time::SystemTime,
 };
 
 use parking_lot::{Mutex, MutexGuard};
@@ -26,7 +31,11 @@ pub struct Ledger {
     pub generator: u32,
     pub generators: u32,
     pub has_stored_code: bool,
+    /// A shared table, in which each write then looks up a rate that is 1.
+    pub rates: std::sync::OnceLock<String>,
     pub keys: Keys,
+    /// Writes by their ids. It is kept only once it is asked for, since all lanes share its lock.
+    pub acknowledged_at: OnceLock<Mutex<Vec<(i64, SystemTime)>>>,
     history: i64,
     writes_begun: AtomicI64,
     violations: Mutex<Violations>,
@@ -138,7 +147,9 @@ impl Ledger {
             generator,
             generators: options.generators,
             has_stored_code: options.stored_code,
+            rates: Default::default(),
             keys: options.keys,
+            acknowledged_at: OnceLock::new(),
             history,
             writes_begun: AtomicI64::new(0),
             violations: Mutex::default(),
@@ -220,6 +231,23 @@ impl Ledger {
         let bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         let bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
         bits ^ bits >> 31
+    }
+
+    /// For a forced promotion. Reads may have shown such writes, so what they have seen is forgotten.
+    pub fn doubt_all_after(&self, moment: SystemTime) -> usize {
+        let times = self.acknowledged_at.get().expect("they have been timed").lock();
+        let late: HashSet<_> = times.iter().filter(|(_, at)| *at > moment).map(|(id, _)| *id).collect();
+        for account in self.merchants.iter().flat_map(|merchant| &merchant.accounts) {
+            let Account { invoice_count, leg_count, invoices, legs, .. } = &mut *account.lock();
+            (invoice_count.seen, leg_count.seen) = (0, 0);
+            let invoices = invoices.iter_mut().map(|(id, fate)| (*id, fate));
+            for (id, fate) in invoices.chain(legs.iter_mut().map(|(leg, fate)| (leg.payment, fate))) {
+                if *fate == Fate::Acknowledged && late.contains(&id) {
+                    *fate = Fate::Unknown;
+                }
+            }
+        }
+        late.len()
     }
 
     pub fn violation(&self, description: String) {

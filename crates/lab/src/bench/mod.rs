@@ -75,6 +75,14 @@ pub struct Bench {
 
 impl Bench {
     pub async fn start(options: Options) -> Result<Self> {
+        Ok(Self::start_after(options, async |_| Ok(())).await?.0)
+    }
+
+    /// `prepare` runs before the load. It is given the local cluster, if this has started one.
+    pub async fn start_after<T>(
+        options: Options,
+        prepare: impl AsyncFnOnce(Option<&Cluster>) -> Result<T>,
+    ) -> Result<(Self, T)> {
         let Options { data, trouble, .. } = &options;
         let seed = data.seed.unwrap_or_else(|| rand::random::<u32>().into());
         let shared = !options.target.addresses.is_empty() || options.target.dir.is_some();
@@ -82,6 +90,7 @@ impl Bench {
         let ledger = Arc::new(Ledger::new(data, seed, prefix));
         check(&options, &ledger)?;
         let target = Target::start(&options).await?;
+        let prepared = prepare(target.cluster()).await?;
 
         let started = Instant::now();
         let pool = Pool::open(&target.servers, target.bulk_connections(&options)).await?;
@@ -106,7 +115,7 @@ impl Bench {
         }
         let seeds = Mutex::new(SmallRng::seed_from_u64(seed ^ u64::from(ledger.generator) << 32));
         let (stages_begun, stopped) = Default::default();
-        Ok(Self {
+        let bench = Self {
             options: Arc::new(options),
             ledger,
             target,
@@ -115,7 +124,8 @@ impl Bench {
             stages_begun,
             stopped,
             follower,
-        })
+        };
+        Ok((bench, prepared))
     }
 
     /// Loads this generator's share of them, into the first `merchants`, which were loaded without.
@@ -147,6 +157,24 @@ impl Bench {
         let generators = i64::from(self.ledger.generators);
         let accounts = move |numbers: &std::ops::Range<i64>| (numbers.end - numbers.start) * generators;
         self.ledger.merchants.iter().map(move |merchant| (&*merchant.database, accounts(&merchant.numbers)))
+    }
+
+    /// The sum of all balances, as long as no payment has a fee.
+    pub fn all_cents(&self) -> i64 {
+        self.databases().map(|(_, accounts)| accounts * ledger::OPENING_CENTS).sum()
+    }
+
+    /// Has every later write read a shared table. Returns a statement that changes that table, and no amount.
+    pub(crate) async fn read_shared_rates(&self, pool: &Arc<Pool>) -> Result<String> {
+        let database = format!("{}reference", self.ledger.prefix);
+        let rates = self.ledger.rates.get_or_init(|| format!("{database}.rates"));
+        let contents = format!(
+            "CREATE TABLE {rates} (currency int PRIMARY KEY, rate bigint, revision int);
+             INSERT INTO {rates} SELECT generate_series(0, 149), 1, 0"
+        );
+        load::create_database(pool, &database, &contents).await?;
+        pool.insist(&format!("ALTER DATABASE {database} SET bucketbound.shared = on")).await?;
+        Ok(format!("UPDATE {rates} SET revision = revision + 1"))
     }
 
     pub fn load_time(&self) -> Duration {
@@ -181,12 +209,32 @@ impl Bench {
 
     /// The stages still to come, and the audit, log in as this role.
     pub async fn log_in_as(&mut self, user: &str) -> Result<()> {
-        let (addresses, login) =
-            (self.target.servers.addresses.clone(), Login { user: user.into(), ..Login::default() });
+        let login = Login { user: user.into(), ..Login::default() };
+        self.connect_to(self.target.servers.addresses.clone(), login).await
+    }
+
+    /// The stages still to come, and the audit, use a cluster that has taken ours over.
+    pub async fn move_to(&mut self, cluster: &Cluster) -> Result<()> {
+        let addresses = cluster.sql_addresses().iter().map(ToString::to_string).collect();
+        self.connect_to(addresses, self.target.servers.login.clone()).await
+    }
+
+    async fn connect_to(&mut self, addresses: Vec<String>, login: Login) -> Result<()> {
         let mut servers = Servers::discover(addresses, login, self.options.target.isolation).await?;
         servers.settings = self.options.target.settings();
         self.target.servers = Arc::new(servers);
         Ok(())
+    }
+
+    /// From now on the ledger notes when each write is acknowledged.
+    pub fn time_acknowledgments(&self) {
+        self.ledger.acknowledged_at.get_or_init(Mutex::default);
+    }
+
+    /// The audit will accept the absence of a write that was acknowledged after this moment, though not of a part of one.
+    /// Returns how many there are.
+    pub fn doubt_all_after(&self, moment: SystemTime) -> usize {
+        self.ledger.doubt_all_after(moment)
     }
 
     /// Adds a fault to the stages still to come.
@@ -197,6 +245,11 @@ impl Bench {
     /// Ends the current stage early.
     pub fn stop(&self) {
         self.stopped.store(true, Relaxed);
+    }
+
+    /// Lets another stage run after one that was stopped.
+    pub fn go_on(&self) {
+        self.stopped.store(false, Relaxed);
     }
 
     /// Audits the books. The report's violations say whether everything was right.

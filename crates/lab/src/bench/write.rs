@@ -3,7 +3,7 @@
 //! Each begins by inserting its idempotency key, so a second delivery or a retry of one that did
 //! commit hits a duplicate key and changes nothing. That error is an acknowledgment like any other.
 
-use std::{cell::Cell, fmt::Write as _};
+use std::{cell::Cell, fmt::Write as _, time::SystemTime};
 
 use anyhow::{Result, ensure};
 
@@ -29,6 +29,13 @@ pub struct Write {
     committed: Cell<bool>,
     acknowledged: Cell<bool>,
     in_doubt: Cell<bool>,
+}
+
+/// What an amount is multiplied by.
+fn rate(ledger: &Ledger, account: AccountId) -> String {
+    let of_currency =
+        |rates| format!(" * (SELECT rate FROM {rates} WHERE currency = {})", account.merchant % 150);
+    ledger.rates.get().map(of_currency).unwrap_or_default()
 }
 
 impl Write {
@@ -106,7 +113,9 @@ impl Write {
                 .with(item.cents);
         }
         let (sum, billed) = billed.map_or(("billed + ", 0), |billed| ("", *billed));
-        let customer = Statement::new(format!("UPDATE {db}.customers SET billed = {sum}$1 WHERE id = $2"));
+        let rate = rate(ledger, account);
+        let customer =
+            Statement::new(format!("UPDATE {db}.customers SET billed = {sum}$1{rate} WHERE id = $2"));
         vec![invoice, lines, customer.with(billed + total).with(keys.value(account.number))]
     }
 
@@ -149,8 +158,9 @@ impl Write {
             }
 
             let (sum, cents) = totals.get(index).map_or(("cents + ", 0), |cents| ("", *cents));
+            let rate = rate(ledger, *account);
             let update =
-                Statement::new(format!("UPDATE {db}.balances SET cents = {sum}$1 WHERE account = $2"));
+                Statement::new(format!("UPDATE {db}.balances SET cents = {sum}$1{rate} WHERE account = $2"));
             statements.push(update.with(cents + leg.cents).with(account.number));
             if let Some(invoice) = leg.invoice {
                 let settle = Statement::new(format!("UPDATE {db}.invoices SET paid = true WHERE id = $1"));
@@ -191,6 +201,9 @@ impl Write {
     pub fn acknowledge(&self, ledger: &Ledger) {
         if self.acknowledged.replace(true) {
             return;
+        }
+        if let Some(times) = ledger.acknowledged_at.get() {
+            times.lock().push((self.id, SystemTime::now()));
         }
         match &self.body {
             Body::Invoice(account) => {

@@ -31,7 +31,7 @@ pub use report::Report;
 pub use rig::Rig;
 pub use wires::Wires;
 
-use self::{episode::Episode, regions::Standby};
+use self::{episode::Episode, regions::Regions};
 use crate::{
     bucket::{Capacity, Latency},
     client::Login,
@@ -63,6 +63,9 @@ pub struct Args {
     /// Clients, each running one transaction after another
     #[arg(long, env = "BUCKETBOUND_CLIENTS", default_value_t = 200)]
     clients: usize,
+    /// The percentage of interactive transactions that ask for provisional answers
+    #[arg(long, env = "BUCKETBOUND_PROVISIONAL", value_name = "PERCENT", conflicts_with = "addresses")]
+    provisional: Option<u8>,
     /// How long each request to the local bucket takes
     #[arg(long, env = "BUCKETBOUND_LATENCY", default_value = "20-80ms")]
     latency: Latency,
@@ -83,9 +86,12 @@ pub struct Args {
     /// Leave out those clients, and keep no past unless nodes collect lazily
     #[arg(long, env = "BUCKETBOUND_PRESENT_ONLY", conflicts_with = "retention")]
     present_only: bool,
-    /// Ship to a standby throughout, end with `promote --fence`, and read everything back there
+    /// Ship to a standby throughout and harm that too, end with `promote --fence`, and read everything back there
     #[arg(long, env = "BUCKETBOUND_STANDBY", conflicts_with = "retention")]
     standby: bool,
+    /// End with `promote --force` instead, and hold the standby to the primary's past
+    #[arg(long, env = "BUCKETBOUND_FORCE", requires = "standby")]
+    force: bool,
     /// Report recovery times, but fail only on the promises. For machines that are not quiet
     #[arg(long, env = "BUCKETBOUND_PROMISES_ONLY")]
     promises_only: bool,
@@ -157,11 +163,14 @@ async fn experiment(args: &Args) -> anyhow::Result<Report> {
     let options = Options { binary: std::env::current_exe()?, dir: dir.clone(), storage, nodes };
     let rig =
         Rig::start(options.clone(), shape(args.nodes.into(), args.databases, args.clients), seed).await?;
-    let mut standby = if args.standby { Some(Standby::seed(&rig, options).await?) } else { None };
+    let regions = if args.standby { Some(Regions::seed(&rig, options).await?) } else { None };
     if !args.present_only {
         let retention = if args.standby { regions::LEAST_RETENTION } else { args.retention };
         let (readers, retention) = (args.clients.div_ceil(10), Some(retention));
         rig.workload.look_back(Hindsight { readers, copiers: 2, retention }).await?;
+    }
+    if let Some(percent) = args.provisional {
+        rig.workload.take_provisional_answers(percent.into());
     }
 
     let mut random = StdRng::seed_from_u64(seed);
@@ -176,15 +185,18 @@ async fn experiment(args: &Args) -> anyhow::Result<Report> {
         let names: Vec<_> = hand.iter().map(Fault::to_string).collect();
         let (now, so_far) = (rig.workload.now().as_secs(), rig.workload.inspect(<[_]>::len));
         eprintln!("{now:>5} s  {so_far:>8} transactions  next: {}", names.join(" + "));
-        episodes.push(Episode::run(&rig, &hand, &mut random).await?);
-        if let Some(standby) = &mut standby {
-            standby.disturb(&rig, &mut random).await?;
-        }
+        episodes.push(match &regions {
+            Some(regions) => {
+                regions.beside(&rig, random.random(), Episode::run(&rig, &hand, &mut random)).await?
+            }
+            None => Episode::run(&rig, &hand, &mut random).await?,
+        });
     }
 
     eprintln!("Killing every node, and reading everything back through fresh ones");
-    let (history, crashes) = match standby {
-        Some(standby) => standby.take_over(&rig, &mut random).await?,
+    let (history, crashes) = match regions {
+        Some(regions) if args.force => regions.force(&rig, &mut random).await?,
+        Some(regions) => regions.fence(&rig, &mut random).await?,
         None => rig.finish().await?,
     };
     rig.cluster.stop().await;

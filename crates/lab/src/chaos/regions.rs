@@ -1,120 +1,208 @@
-//! A standby beside the rig's cluster, which takes its place while the clients run. Their one history is then read back there.
+//! A standby beside the rig's cluster. It has faults of its own, and is promoted while the clients run.
+//!
+//! It must then hold every database as the primary did at the promotion's moment. After a fence the clients move there, and their
+//! one history is read back there. After a forced promotion they stay, since their history has more than the standby was sent.
+
+mod contents;
 
 use std::{
+    cell::Cell,
     net::SocketAddr,
-    process::Stdio,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
-use rand::{Rng, rngs::StdRng};
-use tokio::{
-    io::{AsyncBufReadExt, BufReader},
-    process::{Child, Command},
-    time::sleep,
-};
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tokio::time::{sleep, timeout};
 
+use self::contents::{Access, churn, expect_equal, insist, load};
 use super::{Rig, fault::seconds};
 use crate::{
     client::{Connection, Login},
-    cluster::{Cache, Cluster, Options, Storage},
-    history::History,
+    cluster::{Cache, Node, Options, Standby, Storage},
+    history::{History, Moment},
 };
 
 /// A shipper that is further behind than the retention gives up, and the bucket's faults last for a minute.
 pub const LEAST_RETENTION: Duration = Duration::from_secs(600);
 /// For so long after the promotion, clients try both clusters.
 const OVERLAP: Duration = Duration::from_secs(10);
+/// For a shipper or a promotion, once nothing is harmed.
+const PATIENCE: Duration = Duration::from_secs(120);
 
-pub struct Standby {
-    cluster: Cluster,
-    shipper: Child,
+/// The clusters that clients choose between, each with its nodes' addresses.
+pub type Clusters = Vec<Vec<SocketAddr>>;
+
+pub struct Regions {
+    standby: Standby,
+    crashes: Mutex<Vec<String>>,
 }
 
-impl Standby {
+impl Regions {
     /// Its place is in the same bucket, so it shares the faults that strike all of that.
-    pub async fn seed(rig: &Rig, mut options: Options) -> anyhow::Result<Self> {
-        let (primary, nodes) = (&rig.cluster, std::mem::take(&mut options.nodes));
-        let mut connection = Connection::connect(&primary.node(0).sql.to_string(), &Login::default()).await?;
-        let seconds = LEAST_RETENTION.as_secs();
-        connection.query(&format!("ALTER SYSTEM SET bucketbound.retention = '{seconds} s'")).await?;
-
+    pub async fn seed(rig: &Rig, options: Options) -> Result<Self> {
+        let (primary, seconds) = (&rig.cluster, LEAST_RETENTION.as_secs());
+        insist(primary, "postgres", None, &format!("ALTER SYSTEM SET bucketbound.retention = '{seconds} s'"))
+            .await?;
         let url = format!("{}-standby", primary.location());
-        let mut shipper = ship(primary, &url)?;
-        let mut said = BufReader::new(shipper.stdout.take().context("it was piped")?).lines();
-        said.next_line().await?.context("the standby could not be seeded: see ship.log")?;
         let storage = Storage::External { url, variables: primary.variables("standby") };
-        let cluster =
-            Cluster::start(Options { dir: options.dir.join("standby"), storage, nodes, ..options }).await?;
-        Ok(Self { cluster, shipper })
+        let options = Options { dir: options.dir.join("standby"), storage, ..options };
+        let standby = Standby::seed(primary, options).await?;
+        contents::begin(primary).await?;
+        Ok(Self { standby, crashes: Mutex::default() })
     }
 
-    /// Between episodes, the shipper or one of our nodes may be killed and started again.
-    pub async fn disturb(&mut self, rig: &Rig, random: &mut StdRng) -> anyhow::Result<()> {
-        if random.random() || self.shipper.try_wait()?.is_some() {
-            self.shipper.kill().await?;
-            self.shipper = ship(&rig.cluster, &self.cluster.location())?;
+    /// Throughout the episode our nodes and the shipper are harmed, and the primary's databases, roles and slots come and go.
+    pub async fn beside<T>(
+        &self,
+        rig: &Rig,
+        seed: u64,
+        episode: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (is_over, random) = (&Cell::new(false), &mut StdRng::seed_from_u64(seed));
+        let churn = churn(&rig.cluster, random.random(), is_over);
+        let harm = async {
+            while !is_over.get() {
+                sleep(seconds(random, 0.0, 3.0)).await;
+                self.harm(random).await?;
+            }
+            anyhow::Ok(())
+        };
+        let episode = async { (episode.await, is_over.set(true)).0 };
+        Ok(tokio::try_join!(episode, harm, churn)?.0)
+    }
+
+    /// Returns once it has healed.
+    async fn harm(&self, random: &mut StdRng) -> Result<()> {
+        let (nodes, length) = (self.standby.cluster.nodes(), seconds(random, 0.0, 5.0));
+        let node = &nodes[random.random_range(0..nodes.len())];
+        match random.random_range(0..8) {
+            0..2 => {
+                self.standby.kill_shipper().await?;
+                sleep(length).await;
+            }
+            2..4 => {
+                node.pause().await;
+                sleep(length).await;
+                node.resume();
+            }
+            4 => _ = try_join_all(nodes.iter().map(|it| self.replace(it, length, Cache::Empty))).await?,
+            5 => self.replace(node, length, Cache::Empty).await?,
+            _ => self.replace(node, length, Cache::Kept).await?,
         }
-        if random.random() {
-            self.cluster.node(random.random_range(rig.nodes())).restart(Cache::Empty).await?;
+        self.standby.revive_shipper().await
+    }
+
+    /// It keeps trying as a supervisor would, since the bucket may be out.
+    async fn replace(&self, node: &Node, down_for: Duration, cache: Cache) -> Result<()> {
+        if node.exit_status().is_some() {
+            self.crashes.lock().push(format!(
+                "the standby's node {} ended:\n{}",
+                node.index,
+                node.log_tail()
+            ));
+        }
+        node.kill().await;
+        sleep(down_for).await;
+        let began = Instant::now();
+        while let Err(error) = node.restart(cache).await {
+            ensure!(began.elapsed() < PATIENCE, error);
+            sleep(Duration::from_secs(1)).await;
         }
         Ok(())
     }
 
     /// One of the primary's nodes sleeps through the fence, with requests in its sockets. Returns as [`Rig::finish`] does.
-    pub async fn take_over(
-        mut self,
-        rig: &Rig,
-        random: &mut StdRng,
-    ) -> anyhow::Result<(History, Vec<String>)> {
+    pub async fn fence(self, rig: &Rig, random: &mut StdRng) -> Result<(History, Vec<String>)> {
+        let (primary, standby) = (&rig.cluster, &self.standby.cluster);
         let (sleeper, delay) = (random.random_range(rig.nodes()), seconds(random, 1.0, 4.0));
-        let (began, from) = (Instant::now(), rig.workload.now());
+        let (access, began, from) = (Access::of(primary).await?, Instant::now(), rig.workload.now());
         let promote = async {
-            let mut promote = tool(&rig.cluster, &["promote", "--bucket", &self.cluster.location()])?;
-            let promoted = promote.args(["--fence", &rig.cluster.location()]).output().await?;
-            let said = String::from_utf8_lossy(&[promoted.stdout, promoted.stderr].concat()).into_owned();
-            ensure!(said.contains("nothing was lost"), "the promotion has failed: {said}");
+            let promotion = self.standby.promote_with_fence().await?;
+            ensure!(promotion.lost_nothing, "`promote --fence` does not say that it lost nothing");
             eprintln!("The standby has taken over, {:.1?} after `promote --fence`", began.elapsed());
             rig.excuse(from);
-            rig.direct([self.cluster.sql_addresses(), rig.cluster.sql_addresses()].into());
-            anyhow::Ok(())
+            rig.direct([standby.sql_addresses(), primary.sql_addresses()].into());
+            promotion.moment()
         };
         let pause = async {
             sleep(delay).await;
             rig.pause(sleeper, 2 * OVERLAP).await;
         };
-        tokio::join!(promote, pause).0?;
-        sleep(OVERLAP).await;
-        self.shipper.kill().await?;
-        rig.direct(vec![self.cluster.sql_addresses()]);
+        let (moment, (), (), harmed) = tokio::join!(promote, pause, load(primary), self.harm(random));
+        let moment = harmed.and(moment)?;
+        let compare = expect_equal(primary, moment, standby, Some(moment));
+        tokio::join!(compare, sleep(OVERLAP)).0?;
+        self.standby.kill_shipper().await?;
+        rig.direct(vec![standby.sql_addresses()]);
         rig.await_service().await;
 
-        let nodes = self.cluster.nodes();
-        let ended = nodes.iter().filter(|node| node.exit_status().is_some());
-        let ended = Vec::from_iter(
-            ended.map(|node| format!("the standby's node {} ended:\n{}", node.index, node.log_tail())),
-        );
-        join_all(nodes.iter().map(|node| node.kill())).await;
-        rig.workload.stop().await;
-        try_join_all(nodes.iter().map(|node| node.restart(Cache::Empty))).await?;
+        tokio::join!(rig.workload.stop(), self.replace_all()).1?;
+        access.expect_at(standby).await?;
         let (history, crashes) = rig.read_back().await?;
-        self.cluster.stop().await;
-        Ok((history, [crashes, ended].concat()))
+        standby.stop().await;
+        Ok((history, [crashes, self.crashes.into_inner()].concat()))
     }
-}
 
-/// The clusters that clients choose between, each with its nodes' addresses.
-pub type Clusters = Vec<Vec<SocketAddr>>;
+    /// The shipper is lost soon after one of the primary's nodes, and the others serve on until it is back. Returns likewise.
+    pub async fn force(self, rig: &Rig, random: &mut StdRng) -> Result<(History, Vec<String>)> {
+        let (primary, standby) = (&rig.cluster, &self.standby.cluster);
+        let (access, shipped) = (Access::of(primary).await?, self.until_all_is_shipped(rig).await?);
+        let (victim, delay) = (random.random_range(rig.nodes()), seconds(random, 0.0, 4.0));
+        let cut = async {
+            rig.kill(victim).await;
+            sleep(delay).await;
+            self.standby.kill_shipper().await
+        };
+        tokio::join!(cut, load(primary)).0?;
+        let (node, down_for) = (standby.node(random.random_range(rig.nodes())), seconds(random, 0.0, 4.0));
+        let (promotion, ..) = tokio::try_join!(
+            self.standby.promote_by_force(),
+            self.replace(&node, down_for, Cache::Empty),
+            rig.revive(victim, Cache::Kept)
+        )?;
+        let moment = promotion.moment()?;
+        ensure!(moment >= shipped, "it is promoted as of {moment}, though {shipped} had been shipped");
+        insist(standby, "postgres", None, "CREATE TABLE IF NOT EXISTS promoted (n int)").await?;
+        self.replace_all().await?;
+        expect_equal(primary, moment, standby, None).await?;
+        access.expect_at(standby).await?;
 
-fn tool(primary: &Cluster, args: &[&str]) -> anyhow::Result<Command> {
-    let mut command = Command::new(std::env::current_exe()?);
-    command.args(args).env_clear().envs(primary.variables("tool")).stdin(Stdio::null()).kill_on_drop(true);
-    Ok(command)
-}
+        let (history, crashes) = rig.finish().await?;
+        self.standby.revive_shipper().await?;
+        tokio::try_join!(
+            async { timeout(PATIENCE, self.standby.shipper_ends()).await? },
+            rig.revive_all(Cache::Kept)
+        )?;
+        for address in primary.sql_addresses() {
+            let write = async {
+                let mut connection = Connection::connect(&address.to_string(), &Login::default()).await?;
+                connection.query("UPDATE d0.accounts SET cents = cents + 1").await
+            };
+            ensure!(
+                write.await.is_err(),
+                "the old primary takes writes, though `ship` has met the promotion"
+            );
+        }
+        standby.stop().await;
+        Ok((history, [crashes, self.crashes.into_inner()].concat()))
+    }
 
-fn ship(primary: &Cluster, to: &str) -> anyhow::Result<Child> {
-    let log = std::fs::File::options().create(true).append(true).open(primary.dir().join("ship.log"))?;
-    let mut ship = tool(primary, &["ship", "--bucket", &primary.location(), "--to", to])?;
-    Ok(ship.stdout(Stdio::piped()).stderr(log).spawn()?)
+    /// Returns a moment that holds every commit before this call.
+    async fn until_all_is_shipped(&self, rig: &Rig) -> Result<Moment> {
+        let (now, began) = (contents::now(&rig.cluster).await?, Instant::now());
+        while Moment::parse(&self.standby.lag().await?.shipped) < Some(now) {
+            ensure!(began.elapsed() < PATIENCE, "the shipper never catches up: see ship.log");
+        }
+        Ok(now)
+    }
+
+    /// What they serve afterwards must have been in their bucket.
+    async fn replace_all(&self) -> Result<()> {
+        let nodes = self.standby.cluster.nodes();
+        let replaced = join_all(nodes.iter().map(|node| self.replace(node, Duration::ZERO, Cache::Empty)));
+        replaced.await.into_iter().collect()
+    }
 }

@@ -7,6 +7,7 @@ mod manifest;
 mod metrics;
 mod port;
 mod process;
+mod standby;
 mod storage;
 
 use std::{
@@ -28,6 +29,7 @@ pub use metrics::Metrics;
 use parking_lot::Mutex;
 pub use port::Port;
 pub use process::{Launch, Process};
+pub use standby::{Lag, Standby};
 pub use storage::Storage;
 use stores::S3Store;
 
@@ -136,7 +138,15 @@ pub struct Cluster {
 
 impl Cluster {
     /// Returns once every node accepts connections.
-    pub async fn start(mut options: Options) -> anyhow::Result<Self> {
+    pub async fn start(options: Options) -> anyhow::Result<Self> {
+        Ok(Self::start_after(options, async |_| Ok(())).await?.0)
+    }
+
+    /// `prepare` runs when there is a bucket, and no node yet.
+    async fn start_after<T>(
+        mut options: Options,
+        prepare: impl AsyncFnOnce(&Self) -> anyhow::Result<T>,
+    ) -> anyhow::Result<(Self, T)> {
         options.dir = std::path::absolute(&options.dir)?;
         let dir = options.dir.display();
         let lock = fs::create_dir_all(&options.dir).and_then(|()| File::create(options.dir.join("lock")));
@@ -151,11 +161,12 @@ impl Cluster {
         let storage = OpenStorage::open(&options, family.clone()).await?;
         let control = storage.is_local().then(|| Control::new(&storage.url()));
         let cluster = Self { options, nodes: Mutex::default(), storage, control, family, _lock: lock };
+        let prepared = prepare(&cluster).await?;
         for (node, port) in cluster.options.nodes.iter().zip(ports) {
             cluster.spawn_node(node, port)?;
         }
         try_join_all(cluster.nodes().iter().map(|node| node.ready())).await?;
-        Ok(cluster)
+        Ok((cluster, prepared))
     }
 
     /// Returns once the new node accepts connections.

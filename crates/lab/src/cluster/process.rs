@@ -38,6 +38,10 @@ impl Family {
         let leader = shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn();
         Ok(Arc::new(Self { leader: leader.context("cannot start /bin/sh")? }))
     }
+
+    pub fn adopt(&self, command: &mut tokio::process::Command) {
+        command.process_group(self.leader.id() as i32);
+    }
 }
 
 impl Drop for Family {
@@ -83,6 +87,13 @@ impl Process {
     /// Of its latest life.
     pub fn pid(&self) -> u32 {
         self.life.lock().pid
+    }
+
+    /// Once it has ended, its number may be another process's, or a thread's.
+    fn living_pid(&self) -> anyhow::Result<u32> {
+        let life = self.life.lock();
+        anyhow::ensure!(life.exit.get().is_none(), "the process has ended");
+        Ok(life.pid)
     }
 
     /// `None` while it is running or paused.
@@ -189,19 +200,19 @@ impl Process {
 
     /// Of its latest life, which must not have ended.
     pub fn usage(&self) -> anyhow::Result<Usage> {
-        Ok(Usage::of(self.pid())?)
+        Ok(Usage::of(self.living_pid()?)?)
     }
 
     /// The most memory that its latest life, which must not have ended, has had resident.
     pub fn peak_resident_bytes(&self) -> anyhow::Result<u64> {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.pid()))?;
+        let status = fs::read_to_string(format!("/proc/{}/status", self.living_pid()?))?;
         let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
         Ok(peak.context("/proc has an unknown format")?.trim().parse::<u64>()? << 10)
     }
 
     /// What its latest life, which must not have ended, has had fetched from a device.
     pub fn bytes_read(&self) -> anyhow::Result<u64> {
-        let counts = fs::read_to_string(format!("/proc/{}/io", self.pid()))?;
+        let counts = fs::read_to_string(format!("/proc/{}/io", self.living_pid()?))?;
         let read = counts.lines().find_map(|line| line.strip_prefix("read_bytes: "));
         Ok(read.context("/proc has an unknown format")?.parse()?)
     }
@@ -224,7 +235,7 @@ impl Launch {
         let mut command = tokio::process::Command::new(&self.argv[0]);
         command.args(&self.argv[1..]).env_clear().envs(inherited).envs(&self.env).envs(more_env);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        command.process_group(family.leader.id() as i32);
+        family.adopt(&mut command);
         let mut child = command.spawn().with_context(|| format!("cannot start {}", self.argv[0]))?;
 
         let life = Life { pid: child.id().expect("not yet waited for"), exit: Arc::default() };

@@ -5,6 +5,7 @@
 //! against their bars. A wrong answer is an error. A missed bar is only reported, since it may say
 //! more about the machine than about the system. `journal/runs-at-scale.md` has the results.
 
+mod across;
 mod billing;
 mod cold;
 mod documents;
@@ -20,6 +21,7 @@ mod restart;
 mod serve;
 mod site;
 mod soak;
+mod standby;
 mod traffic;
 mod uploads;
 
@@ -44,6 +46,8 @@ enum Case {
     Idle(merchants::Idle),
     /// Run month-end beside very many idle databases, then restart, list and back up all of them
     Fleet(fleet::Fleet),
+    /// Sum all merchants by a fleet table, and run month-end beside such sums or on a shared table
+    Across(across::Across),
     /// Load a table that has a random unique key, by one COPY and then in batches
     Keys(keys::Keys),
     /// Count what a month-end transaction uploads, and its processor time, with data beyond memory and within it
@@ -56,6 +60,8 @@ enum Case {
     Purge(purge::Purge),
     /// Kill every node under month-end load, over real data and a finite bucket, and restart them
     Restart(restart::Restart),
+    /// Ship month-end to a far standby, let the shipper catch up, lose the primary, and audit the standby
+    Standby(standby::Standby),
     /// Time the first read and the first commit on a large and on a small cold database
     Cold(cold::Cold),
     /// Kill the owner of a large database under load
@@ -82,12 +88,14 @@ pub async fn run(Args { case, site, json }: Args) -> Result<()> {
     let outcome = match case {
         Case::Idle(case) => case.run(&site, &mut findings).await,
         Case::Fleet(case) => case.run(&site, &mut findings).await,
+        Case::Across(case) => case.run(&site, &mut findings).await,
         Case::Keys(case) => case.run(&site, &mut findings).await,
         Case::Uploads(case) => case.run(&site, &mut findings).await,
         Case::Billing(case) => case.run(&site, &mut findings).await,
         Case::Waking(case) => case.run(&site, &mut findings).await,
         Case::Purge(case) => case.run(&site, &mut findings).await,
         Case::Restart(case) => case.run(&site, &mut findings).await,
+        Case::Standby(case) => case.run(&site, &mut findings).await,
         Case::Cold(case) => case.run(&site, &mut findings).await,
         Case::Takeover(case) => case.run(&site, &mut findings).await,
         Case::Successor(case) => case.run(&site, &mut findings).await,

@@ -83,6 +83,10 @@ impl Site {
 
     /// Its caches start empty, whatever ran here before.
     pub async fn cluster(&self, nodes: usize, flags: &str) -> Result<Cluster> {
+        Cluster::start(self.cluster_options(nodes, flags)?).await
+    }
+
+    pub fn cluster_options(&self, nodes: usize, flags: &str) -> Result<cluster::Options> {
         let mut options = cluster::Options::new(std::env::current_exe()?, &self.dir, nodes);
         options.storage = Storage::Local { latency: self.options.latency, capacity: self.options.capacity };
         let flags = [flags, self.options.node_flags.as_deref().unwrap_or_default()].join(" ");
@@ -95,18 +99,22 @@ impl Site {
                 std::fs::remove_dir_all(entry.path())?;
             }
         }
-        Cluster::start(options).await
+        Ok(options)
     }
 
     /// A cluster with the month-end merchants loaded. `flags` are those of `bench`.
     pub async fn month_end(&self, flags: &str) -> Result<Bench> {
+        Bench::start(self.bench_options(flags)?).await
+    }
+
+    pub fn bench_options(&self, flags: &str) -> Result<bench::Options> {
         let mut options = bench::Options::from_flags(flags)?;
         options.target.dir = Some(self.dir.clone());
         options.target.latency = self.options.latency;
         options.target.capacity = self.options.capacity.or(options.target.capacity);
         options.target.node_binary.clone_from(&self.options.node_binary);
         options.target.node_flags = self.options.node_flags.clone().or(options.target.node_flags);
-        Bench::start(options).await
+        Ok(options)
     }
 }
 

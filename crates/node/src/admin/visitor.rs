@@ -24,7 +24,7 @@ use crate::{
     rpc::{
         channel::{Frame, Inbox, Outbox},
         link::HANG_UP_AFTER,
-        message::{Footing, Notice, Reply, Request, Task},
+        message::{Notice, Reply, Request, StartPoint, Task},
         plan::Token,
         readers,
         refusal::{Cause, Refusal},
@@ -151,7 +151,7 @@ impl Visitor {
                         pin: Token(self.host.random()),
                     };
                     // Without the pin, the snapshot may still last long enough.
-                    let _ = self.pin(&loan, Footing::Tip).await;
+                    let _ = self.pin(&loan, StartPoint::Tip).await;
                     return Ok(Some(loan));
                 }
                 Ok(reply) => return Err(Refusal::unexpected(reply)),
@@ -166,7 +166,7 @@ impl Visitor {
         let renew = async {
             loop {
                 self.host.sleep(PIN_TERM / 10).await;
-                let _ = self.pin(&loan, Footing::Pinned).await;
+                let _ = self.pin(&loan, StartPoint::Pinned).await;
             }
         };
         let done = tokio::select! {
@@ -181,8 +181,12 @@ impl Visitor {
         done
     }
 
-    async fn pin(&self, Loan { shard, owner, pin, .. }: &Loan, footing: Footing) -> Result<Reply, Refusal> {
-        self.ask(owner, shard, readers::pin(shard, *pin, footing), false).await
+    async fn pin(
+        &self,
+        Loan { shard, owner, pin, .. }: &Loan,
+        start_point: StartPoint,
+    ) -> Result<Reply, Refusal> {
+        self.ask(owner, shard, readers::pin(shard, *pin, start_point), false).await
     }
 
     async fn ask(&self, node: &Node, shard: &ShardId, task: Task, resolve: bool) -> Result<Reply, Refusal> {
@@ -317,11 +321,12 @@ mod tests {
         let update =
             Statement::new("UPDATE t SET cents = cents + 1".into(), Default::default(), Effect::Write);
         let part = Arc::new(Part { statements: vec![update], ..Part::new(shard.clone()) });
-        let Task::Step { pin, footing, reveal, .. } = readers::pin(&shard, Token(1), Footing::Tip) else {
+        let Task::Step { pin, start_point, reveal, .. } = readers::pin(&shard, Token(1), StartPoint::Tip)
+        else {
             unreachable!()
         };
         let commit = Task::Run(part.clone(), Goal::Commit);
-        for task in [commit.clone(), Task::Step { part, pin, footing, reveal }, Task::OpenToDrop] {
+        for task in [commit.clone(), Task::Step { part, pin, start_point, reveal }, Task::OpenToDrop] {
             let refusal = reader.ask(&owner, &shard, task, true).await.unwrap_err();
             assert_eq!(refusal.into_error().state, SqlState::INSUFFICIENT_PRIVILEGE);
         }

@@ -135,7 +135,7 @@ impl Mapper {
         }
         let nodes = Vec::from_iter(nodes.into_values());
         let survey = Survey { nodes: &nodes, layout: &layout.unwrap_or_default(), owners: &owners };
-        trend.observe(survey);
+        trend.observe(survey, self.rules);
         plan(survey, trend, self.rules)
     }
 

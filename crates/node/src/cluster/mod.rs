@@ -13,6 +13,7 @@ pub mod ordering;
 pub mod planner;
 pub mod probation;
 pub mod recovery;
+pub mod restart;
 pub mod routes;
 pub mod time;
 pub mod watchdog;

@@ -122,7 +122,7 @@ impl Observer {
         let standing = self.standing(roster, now, patience, &findings);
 
         // A clock of ours that races makes the bucket seem as much slower as it does a peer.
-        let slow = (4 * self.bucket.round_trip()).clamp(SLOW, SILENT_FOR) + allowance;
+        let slow = (4 * self.decisions.present_round_trip()).clamp(SLOW, SILENT_FOR) + allowance;
         // Payments hold a lock for a round trip, so they jam behind a link that is steadily a little short of that.
         let is_steadily_slow = |node| (slow * 3 / 4..slow).contains(&self.peers.round_trip(node));
         // About twice what our own writes take, whether of late or at this moment.

@@ -10,7 +10,7 @@ mod owners;
 mod reason;
 mod survey;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::{GroupId, Layout, NodeId};
 
@@ -40,8 +40,8 @@ const PATIENCE: u32 = LONGEST_OUTAGE.as_secs() as u32;
 pub struct Rules {
     /// How many own in a new cluster, whose load is not known yet.
     pub first_owners: usize,
-    /// For how many seconds the owners must have been quiet before some go, a late node steady before it may return, and a
-    /// group in its place before it is moved again.
+    /// For how many seconds the owners must have been quiet before some go, a node steady before its lateness is forgotten,
+    /// and a group in its place before it is moved again.
     pub calm_for: u32,
 }
 
@@ -68,20 +68,25 @@ pub struct Trend {
     mapped_for: u32,
     settled_for: u32,
     pressed_for: u32,
+    short_for: u32,
     quiet_for: u32,
     uneven_for: u32,
     out_of_order_for: BTreeMap<GroupId, u32>,
     absent_for: BTreeMap<NodeId, u32>,
     /// Of those that are struck off.
-    struck_for: BTreeMap<NodeId, u32>,
     steady_for: BTreeMap<NodeId, u32>,
+    /// How often each node has lately been struck off, and for how long it has been back.
+    strikes: BTreeMap<NodeId, (u32, u32)>,
     placed_for: BTreeMap<GroupId, u32>,
     /// Since another sequencer was last asked for.
     sequenced_for: Option<u32>,
     /// Since a late node was last taken back because it was needed.
     needed_for: Option<u32>,
-    /// Since another node last took a late owner's place.
+    /// Since a node was last struck off, and since another last took such a one's place.
+    struck_for: Option<u32>,
     replaced_for: Option<u32>,
+    /// The nodes that did.
+    replacements: BTreeSet<NodeId>,
 }
 
 fn count(so_far: u32, goes_on: bool) -> u32 {
@@ -95,7 +100,7 @@ fn next<K: Ord>(counts: &BTreeMap<K, u32>, key: K, goes_on: bool) -> (K, u32) {
 
 impl Trend {
     /// Moves on by a second.
-    pub fn observe(&mut self, survey: Survey) {
+    pub fn observe(&mut self, survey: Survey, rules: Rules) {
         let (before, layout) = (std::mem::replace(&mut self.layout, survey.layout.clone()), survey.layout);
         let has_same_owners = (&before.owners, &before.late) == (&layout.owners, &layout.late);
         self.mapped_for = count(self.mapped_for, has_same_owners && before.places == layout.places);
@@ -105,10 +110,12 @@ impl Trend {
 
         // What was measured with other owners says nothing of these.
         if !has_same_owners {
-            (self.pressed_for, self.quiet_for) = (0, 0);
+            (self.pressed_for, self.short_for, self.quiet_for) = (0, 0, 0);
         }
         let totals = Totals::of(survey);
         self.pressed_for = count(self.pressed_for, totals.is_some_and(|it| owners::pressure(it).is_some()));
+        self.short_for =
+            count(self.short_for, totals.is_some_and(|it| owners::useful(it, rules) > it.owners));
         if totals.is_some_and(|it| it.has_all) {
             self.quiet_for = count(self.quiet_for, totals.is_some_and(owners::is_quiet));
         }
@@ -121,19 +128,40 @@ impl Trend {
         self.absent_for = named.map(|&id| next(&self.absent_for, id, survey.node(id).is_none())).collect();
         let is_steady = |id| survey.node(id).is_none_or(|it| lateness::is_steady(survey, it));
         self.steady_for = layout.late.iter().map(|&id| next(&self.steady_for, id, is_steady(id))).collect();
-        self.struck_for = layout.late.iter().map(|&id| next(&self.struck_for, id, true)).collect();
+        layout.late.difference(&before.late).for_each(|&id| self.strikes.entry(id).or_default().0 += 1);
+        self.strikes.retain(|id, (_, back_for)| {
+            *back_for = count(*back_for, !layout.late.contains(id));
+            *back_for < rules.calm_for
+        });
         self.placed_for
             .values_mut()
             .chain(&mut self.sequenced_for)
             .chain(&mut self.needed_for)
+            .chain(&mut self.struck_for)
             .chain(&mut self.replaced_for)
             .for_each(|it| *it = count(*it, true));
-        if !layout.late.is_subset(&before.late) && layout.owners.iter().flatten().any(|&id| !before.names(id))
-        {
-            self.replaced_for = Some(0);
+        if !layout.late.is_subset(&before.late) {
+            self.struck_for = Some(0);
+            let new = survey.nodes.iter().map(|it| it.id).filter(|&id| layout.names(id) && !before.names(id));
+            if new.clone().next().is_some() {
+                (self.replaced_for, self.replacements) = (Some(0), new.collect());
+            }
         }
         let moved = layout.places.iter().filter(|(group, node)| before.places.get(group) != Some(node));
         self.placed_for.extend(moved.map(|(&group, _)| (group, 0)));
+    }
+
+    /// Whether a node that was struck off has been steady for long enough to own again. It may seem so only because it has
+    /// less to do, so each time that it is struck off again doubles that time.
+    fn has_recovered(&self, id: NodeId) -> bool {
+        let strikes = self.strikes.get(&id).map_or(1, |&(strikes, _)| strikes);
+        self.steady_for
+            .get(&id)
+            .is_some_and(|&it| it >= RESTS.saturating_mul(2u32.saturating_pow(strikes - 1)))
+    }
+
+    fn still_late(&self, layout: &Layout) -> BTreeSet<NodeId> {
+        layout.late.iter().copied().filter(|&id| !self.has_recovered(id)).collect()
     }
 
     /// Remembers what no layout shows.
@@ -153,7 +181,6 @@ pub fn plan(survey: Survey, trend: &Trend, rules: Rules) -> Option<Plan> {
     let mut plan = lateness::strike_off(survey, totals, trend)
         .or_else(|| owners::resize(survey, totals, trend, rules))
         .or_else(|| lateness::take_back(survey, totals, trend, rules))
-        .or_else(|| lateness::exchange(survey, trend))
         .or_else(|| groups::even_out(survey, trend, rules))
         .or_else(|| groups::steady_the_busiest(survey, trend, rules))
         .or_else(|| groups::order_locks(survey, trend));

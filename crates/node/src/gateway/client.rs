@@ -254,7 +254,7 @@ impl Client {
                     return Err(Refusal::Retry(Cause::Recalled, Some(shared)));
                 }
                 Err(refusal) => {
-                    tries.is_in_a_restart = self.node.current().pacing.is_restart_under_way();
+                    tries.aftermath = self.node.current().pacing.aftermath();
                     tries.pause_after(&refusal, &task, host.now()).ok_or(refusal)?
                 }
             };

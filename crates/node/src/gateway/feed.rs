@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use front::{Cancel, Feed, PATIENCE, Scope, Window, slot_is_lost};
+use front::{Cancel, Feed, GIVEN_UP, PATIENCE, Promotion, Scope, Window, slot_is_lost};
 use futures::future::{BoxFuture, join_all};
 use host::{Instant, TICK};
 use protocol::{Following, ShardId, Timestamp};
@@ -27,7 +27,6 @@ const PAUSE: Duration = Duration::from_millis(500);
 const PAUSE_IF_EMPTY: Duration = Duration::from_secs(1);
 
 const TOO_OLD: &str = "Its position is older than bucketbound.retention.";
-const GIVEN_UP: &str = "Its position is among the commits that were lost when this cluster was promoted.";
 const NOT_CAPTURED: &str = "The changes after its position were not captured.";
 
 pub struct Reader {
@@ -94,7 +93,7 @@ impl Reader {
             return Err(slot_is_lost(NOT_CAPTURED).into());
         }
         let through = present.min(after.plus(self.span));
-        let most_bytes = share_of_bytes(&node, node.members.roster().live.len());
+        let most_bytes = share_of_bytes(&node, node.members.roster().live.len(), 1);
         let asked = GroupsWindow { groups: Vec::new(), after, through, patterns, most_bytes };
         let (commits, reached) = of_groups(&node, following.roll.groups(), asked).await?;
         let mut window = Window { commits, through: reached.0, ..Window::default() };
@@ -163,6 +162,16 @@ impl Feed for Reader {
                 node.timekeeper.consult(retention.newest_for_many()).await.map_err(Refusal::into_error)?;
             let (oldest, since) = (retention.oldest(policy), retention.following().and_then(|it| it.since));
             Ok((oldest.0, since.map_or(u64::MAX, |since| since.max(oldest).0)))
+        })
+    }
+
+    fn promotion(&mut self) -> BoxFuture<'_, Result<Option<Promotion>, SqlError>> {
+        Box::pin(async {
+            let (node, retention) = (self.node.current(), &self.node.shared.retention);
+            node.timekeeper.consult(retention.recent()).await.map_err(Refusal::into_error)?;
+            Ok(retention
+                .promotion()
+                .map(|(shipped, ended_by)| Promotion { shipped: shipped.0, ended_by: ended_by.0 }))
         })
     }
 

@@ -37,7 +37,7 @@ use super::{
 };
 use crate::rpc::{
     claims::OpenClaim,
-    message::{Early, Footing, Notice, Reply, Reveal, Task},
+    message::{Early, Notice, Reply, Reveal, StartPoint, Task},
     plan::{Anchor, Goal, Part, Results, Step, Token},
     refusal::{Cause, Refusal},
 };
@@ -56,7 +56,7 @@ struct Touched {
     reservation: Option<Reservation>,
     pin: Token,
     anchor: Option<Anchor>,
-    footing: Footing,
+    start_point: StartPoint,
     /// Whether the client has seen more of it than counts.
     revealed: bool,
     /// Its pin is not known to be settled, or of one moment with the others, though the client has seen it.
@@ -73,7 +73,7 @@ impl Touched {
         for step in &mut part.earlier {
             step.outline.take_if(|_| !revisable.is_some_and(|it| it.has(step.statement.seed)));
         }
-        part.ran_on = Some(self.pin).filter(|_| self.footing == Footing::Overlay);
+        part.ran_on = Some(self.pin).filter(|_| self.start_point == StartPoint::Overlay);
     }
 }
 
@@ -166,7 +166,7 @@ impl Interactive {
                 reservation: None,
                 pin: self.client.token(),
                 anchor: None,
-                footing: Footing::Tip,
+                start_point: StartPoint::Tip,
                 revealed: false,
                 is_provisional: false,
                 creates: false,
@@ -331,7 +331,7 @@ impl Interactive {
         self.revise(&mut results);
         self.has_windows |= results.answers.iter().any(|answer| answer.window.is_some());
         let touched = &mut self.touched[index];
-        touched.footing = Footing::Overlay;
+        touched.start_point = StartPoint::Overlay;
         touched.steps.record(statements, &results, self.savepoints, &self.unheard);
         Ok(results)
     }
@@ -401,7 +401,7 @@ impl Interactive {
                 Reply::Results(results) => {
                     let (touched, results) = (&mut self.touched[index], results.into_inner());
                     touched.revealed = true;
-                    return Ok(if touched.footing == Footing::Tip {
+                    return Ok(if touched.start_point == StartPoint::Tip {
                         results
                     } else {
                         perhaps_outdated(results)
@@ -426,12 +426,12 @@ impl Interactive {
         // newest version. It is then less likely to conflict.
         let is_first_read =
             !touched.revealed && reveal.when_settled && !statements.iter().all(Statement::may_write);
-        let footing = if is_first_read { Footing::Tip } else { touched.footing };
-        match self.step_from(footing, index, statements, reveal, cancel).await? {
+        let start_point = if is_first_read { StartPoint::Tip } else { touched.start_point };
+        match self.step_from(start_point, index, statements, reveal, cancel).await? {
             Reply::Forgotten => {
-                self.step_from(Footing::Pinned, index, &[], UNSEEN, cancel).await?;
+                self.step_from(StartPoint::Pinned, index, &[], UNSEEN, cancel).await?;
                 self.touched[index].steps.note_replay();
-                self.step_from(footing, index, statements, reveal, cancel).await
+                self.step_from(start_point, index, statements, reveal, cancel).await
             }
             reply => Ok(reply),
         }
@@ -439,23 +439,23 @@ impl Interactive {
 
     async fn step_from(
         &mut self,
-        footing: Footing,
+        start_point: StartPoint,
         index: usize,
         statements: &[Statement],
         reveal: Reveal,
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
         let (touched, mut part) = (&self.touched[index], self.part(index, statements));
-        match footing {
-            Footing::Overlay => part.course = touched.steps.course(),
-            Footing::Pinned => {
+        match start_point {
+            StartPoint::Overlay => part.course = touched.steps.course(),
+            StartPoint::Pinned => {
                 touched.add_steps_to(&mut part, None);
                 part.ran_on = None;
             }
-            Footing::Tip | Footing::Newest => touched.add_steps_to(&mut part, self.revisable()),
+            StartPoint::Tip | StartPoint::Newest => touched.add_steps_to(&mut part, self.revisable()),
         }
         let part = Arc::new(part);
-        let task = Task::Step { part: part.clone(), pin: touched.pin, footing, reveal };
+        let task = Task::Step { part: part.clone(), pin: touched.pin, start_point, reveal };
         self.send_step(index, &part, task, cancel).await
     }
 
@@ -538,7 +538,7 @@ impl Interactive {
                 for (index, (pin, anchor)) in indexes.into_iter().zip(pins) {
                     self.unpin(&self.touched[index], None);
                     let touched = &mut self.touched[index];
-                    (touched.pin, touched.footing, touched.revealed) = (pin, Footing::Overlay, true);
+                    (touched.pin, touched.start_point, touched.revealed) = (pin, StartPoint::Overlay, true);
                     (touched.anchor, touched.is_provisional) = (Some(anchor), false);
                     touched.steps.note_replay();
                 }
@@ -692,7 +692,7 @@ impl Interactive {
     }
 
     fn unpin(&self, touched: &Touched, ended: Option<Token>) {
-        if touched.footing != Footing::Tip || ended.is_some() {
+        if touched.start_point != StartPoint::Tip || ended.is_some() {
             self.tell_owner(touched, Notice::Unpin(touched.pin, ended));
         }
     }

@@ -22,7 +22,7 @@ use crate::{
     incarnation::Incarnations,
     rpc::{
         message::{Reply, Request, Task},
-        news::{Item, News, Poll, Sequel},
+        news::{Continuation, Item, News, Poll},
         refusal::Refusal,
     },
     times::LONGEST_OUTAGE,
@@ -43,7 +43,7 @@ struct Source {
     items: VecDeque<Item>,
     clock: Timestamp,
     /// That of its last reply, if that was to a poll with the present interest.
-    sequel: Option<Sequel>,
+    continuation: Option<Continuation>,
     is_polled: bool,
 }
 
@@ -116,7 +116,7 @@ impl Follower {
         for (&id, source) in self.sources.iter_mut().filter(|(_, it)| !it.is_polled && it.items.is_empty()) {
             source.is_polled = true;
             let (database, interest) = (self.database.clone(), self.interest.clone());
-            let waits = source.sequel == Some(Sequel::NothingYet);
+            let waits = source.continuation == Some(Continuation::NothingYet);
             let poll = Poll { database, interest, after: source.after, waits, most_bytes };
             self.polls.get_mut().push(ask(self.node.clone(), id, poll).map(move |news| (id, news)).boxed());
         }
@@ -125,10 +125,10 @@ impl Follower {
     fn take_in(&mut self, (id, news): Answered) -> Result<(), &'static str> {
         let source = self.sources.get_mut(&id).expect("a source stays until it has answered");
         match news {
-            Some(News { sequel: Sequel::Dropped, .. }) => return Err(BEHIND),
-            Some(News { items, through, clock, sequel }) => {
-                let (after, sequel) = (Some(through), Some(sequel));
-                *source = Source { after, items: items.into(), clock, sequel, is_polled: false };
+            Some(News { continuation: Continuation::Dropped, .. }) => return Err(BEHIND),
+            Some(News { items, through, clock, continuation }) => {
+                let (after, continuation) = (Some(through), Some(continuation));
+                *source = Source { after, items: items.into(), clock, continuation, is_polled: false };
             }
             // It has had no database, and we take it on from its start if it comes back.
             None if self.database.is_none() && source.after.unwrap_or(0) == 0 && is_away(&self.node, id) => {
@@ -136,7 +136,9 @@ impl Follower {
             }
             None if is_live(&self.node, id) => return Err(UNREACHABLE),
             // It went before the session had begun to listen.
-            None if source.after.is_none() && self.database.is_none() => source.sequel = Some(Sequel::Ended),
+            None if source.after.is_none() && self.database.is_none() => {
+                source.continuation = Some(Continuation::Ended)
+            }
             None => return Err(DIED),
         }
         Ok(())
@@ -161,11 +163,12 @@ impl Follower {
     /// Lets go of a source that has nothing more for us, if there is one.
     fn retire_source(&mut self) -> bool {
         let is_over = |_: &_, source: &mut Source| {
-            source.items.is_empty() && matches!(source.sequel, Some(Sequel::Ended | Sequel::Passed(..)))
+            source.items.is_empty()
+                && matches!(source.continuation, Some(Continuation::Ended | Continuation::Passed(..)))
         };
         let Some((id, source)) = self.sources.extract_if(.., is_over).next() else { return false };
-        match (source.sequel, &mut self.database) {
-            (Some(Sequel::Passed(holder, next)), Some((_, epoch))) => {
+        match (source.continuation, &mut self.database) {
+            (Some(Continuation::Passed(holder, next)), Some((_, epoch))) => {
                 *epoch = next;
                 self.sources.insert(holder, Source::from_its_start());
             }
@@ -196,12 +199,12 @@ impl Listener for Follower {
         self.polls.get_mut().clear();
         for source in self.sources.values_mut() {
             source.is_polled = false;
-            source.sequel.take_if(|sequel| *sequel == Sequel::NothingYet);
+            source.continuation.take_if(|continuation| *continuation == Continuation::NothingYet);
         }
     }
 
     fn has_caught_up(&self) -> bool {
-        self.sources.values().all(|source| !matches!(source.sequel, None | Some(Sequel::More)))
+        self.sources.values().all(|source| !matches!(source.continuation, None | Some(Continuation::More)))
     }
 
     fn next(&mut self) -> BoxFuture<'_, Result<Vec<Heard>, SqlError>> {

@@ -24,6 +24,16 @@ const GAIN: u32 = 6;
 /// No answer is held back once its transaction is this old.
 const LONGEST: Duration = Duration::from_secs(2);
 
+/// What a restart of every node has left behind.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Aftermath {
+    /// Nodes are still joining, or databases queueing to be opened. No refusal then spares a healthy one.
+    Opening,
+    /// Clients may still be working off their own queues.
+    CatchingUp,
+    None,
+}
+
 pub struct Pacing {
     host: Host,
     joined_at: Instant,
@@ -98,9 +108,15 @@ impl Pacing {
         self.host.now() - self.joined_at < 2 * LONGEST_OUTAGE && self.state.lock().is_mass_restart
     }
 
-    /// Whether nodes are still joining, or databases queueing to be opened. No refusal then spares a healthy one.
-    pub fn is_restart_under_way(&self) -> bool {
-        self.may_apply() && self.host.now() < self.state.lock().applies_until.max(self.joined_at + SETTLES_IN)
+    pub fn aftermath(&self) -> Aftermath {
+        let (may_apply, now, state) = (self.may_apply(), self.host.now(), self.state.lock());
+        if may_apply && now < state.applies_until.max(self.joined_at + SETTLES_IN) {
+            Aftermath::Opening
+        } else if state.is_mass_restart && now - self.joined_at < 4 * LONGEST_OUTAGE {
+            Aftermath::CatchingUp
+        } else {
+            Aftermath::None
+        }
     }
 
     /// Runs a transaction of the platform's. A refusal is never held back.

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use host::Instant;
 
+use super::pacing::Aftermath;
 use crate::rpc::{
     deadline::Deadline,
-    message::{Footing, Task},
+    message::{StartPoint, Task},
     place::{LOCK_PATIENCE, OUTLASTS_A_HANDOVER},
     refusal::{Cause, Refusal},
 };
@@ -20,7 +21,7 @@ const PAUSE_MILLIS: [u64; 2] = [2, 50];
 
 pub struct Tries {
     pub deadline: Deadline,
-    pub is_in_a_restart: bool,
+    pub aftermath: Aftermath,
     /// When it was first sent.
     began: Instant,
     pause_millis: u64,
@@ -30,7 +31,7 @@ pub struct Tries {
 
 impl Tries {
     pub fn new(deadline: Deadline, began: Instant) -> Self {
-        Self { deadline, is_in_a_restart: false, began, pause_millis: 0, losses: 0, last_cause: None }
+        Self { deadline, aftermath: Aftermath::None, began, pause_millis: 0, losses: 0, last_cause: None }
     }
 
     /// `None` if the client should hear the refusal.
@@ -64,12 +65,18 @@ impl Tries {
         use Cause::*;
         match (cause, task) {
             // Its pinned version has gone.
-            (Rewound, Task::Step { footing: Footing::Pinned | Footing::Overlay, .. }) => Duration::ZERO,
+            (Rewound, Task::Step { start_point: StartPoint::Pinned | StartPoint::Overlay, .. }) => {
+                Duration::ZERO
+            }
             (LockBusy, _) => LOCK_PATIENCE,
             (
                 BucketSlow | Rewound | Moving | Unreachable | Silent | Overloaded,
                 Task::Run(..) | Task::Coordinate(..),
-            ) if self.is_in_a_restart => LOCK_PATIENCE,
+            ) if self.aftermath == Aftermath::Opening => LOCK_PATIENCE,
+            // The work that was put off can fill a slow server of the bucket, and stall the sequencer for two seconds.
+            (BucketSlow | Rewound, Task::Coordinate(..)) if self.aftermath == Aftermath::CatchingUp => {
+                LOCK_PATIENCE
+            }
             // A transaction across shards is aborted as soon as one log is late, to spare the other shards. Its client
             // need not hear of a stall that is over by now.
             (BucketSlow, Task::Coordinate(..)) => LOCK_PATIENCE / 2,

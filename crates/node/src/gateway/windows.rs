@@ -55,9 +55,9 @@ impl Item for (ShardId, Logged) {
     }
 }
 
-/// What one of so many owners may send.
-pub fn share_of_bytes(node: &Incarnation, owners: usize) -> usize {
-    MOST_BYTES.min(node.shared.front.transit.size_in_bytes() / 8) / owners.max(1)
+/// What one of so many owners may send, for one of so many windows that a reader asks for at once.
+pub fn share_of_bytes(node: &Incarnation, owners: usize, windows: usize) -> usize {
+    MOST_BYTES.min(node.shared.front.transit.size_in_bytes() / (2 * windows).max(8)) / owners.max(1)
 }
 
 /// Asks until every group's owner has answered. The window ends where the shortest answer does.

@@ -18,9 +18,9 @@ use super::{
     fleet::{Scan, Scanned},
     news::{News, Poll},
     place::{LOCK_PATIENCE, Place, Wait},
-    plan::{Anchor, Bequest, Claim, Goal, Heat, Packed, Part, Plan, Results, Token},
+    plan::{Anchor, Claim, Goal, Heat, LockTransfer, Packed, Part, Plan, Results, Token},
     refusal::Refusal,
-    shipping::{Shipment, Shipped},
+    shipping::{Shipment, Shipped, Slice},
     status::NodeStatus,
     testimony::{Symptom, Testimony},
     workload::{Report, Role},
@@ -71,7 +71,7 @@ pub enum Early {
 
 /// What an interactive transaction's statements run on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Footing {
+pub enum StartPoint {
     /// A version of the present, which is then pinned.
     Tip,
     /// The very newest, for a step that has found its rows to be [out of date](Refusal::Outdated).
@@ -106,7 +106,7 @@ pub enum Task {
     Step {
         part: Arc<Part>,
         pin: Token,
-        footing: Footing,
+        start_point: StartPoint,
         reveal: Reveal,
     },
     /// Give another window of the rows of a step on this pin.
@@ -185,7 +185,7 @@ impl Task {
             | Self::ReadPast(part, _)
             | Self::Copy(part)
             | Self::BackUp { part, .. }
-            | Self::Step { part, footing: Footing::Tip, .. } => Some(&part.terms),
+            | Self::Step { part, start_point: StartPoint::Tip, .. } => Some(&part.terms),
             Self::Coordinate(plan) => Some(&plan.parts.first()?.terms),
             _ => None,
         }
@@ -194,7 +194,7 @@ impl Task {
     /// Whether it may answer from a version of the present without taking the shard's lock.
     pub fn reads_present(&self) -> bool {
         match self {
-            Self::Step { footing, .. } => matches!(footing, Footing::Tip | Footing::Newest),
+            Self::Step { start_point, .. } => matches!(start_point, StartPoint::Tip | StartPoint::Newest),
             Self::Describe { terms, .. } => terms.as_of.is_none(),
             Self::Repin { anchor, .. } => anchor.moment.is_none(),
             _ => matches!(self, Self::Run(..) | Self::Frontier),
@@ -329,7 +329,7 @@ pub enum Request {
     /// These groups hash to you, and this node holds them. Not a notice, as a new link would drop that.
     Holding(IncarnationId, Vec<GroupId>),
     /// These locks hold on a shard, if you are its owner in this epoch.
-    Inherit(ShardId, Epoch, Vec<Bequest>),
+    Inherit(ShardId, Epoch, Vec<LockTransfer>),
     /// Which of this group's names hold a database?
     Catalog {
         group: GroupId,
@@ -342,8 +342,8 @@ pub enum Request {
     MayGive(IncarnationId),
     /// What is your part in the map? From format 14.
     Role,
-    /// From a shipper: the deltas of all databases after this moment, for about so long. From format 14, as is the next.
-    Ship(Timestamp, Duration),
+    /// From a shipper: the deltas of these groups after this moment, for about so long. From format 14, as is the next.
+    Ship(Timestamp, Duration, Slice),
     /// An owner's part of that.
     Deltas(Box<GroupsWindow>),
     /// Read a fleet table in these groups, each with whether to resolve its owner. From format 14.
@@ -354,6 +354,8 @@ pub enum Request {
     Recall(ShardId),
     /// From format 14.
     Order(Ordering),
+    /// Reply once most of your share of the databases is open, if every node has just restarted. From format 14.
+    Reopened,
 }
 
 /// The waves that give a moment its [place in the order](crate::cluster::ordering).

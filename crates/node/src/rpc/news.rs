@@ -25,7 +25,7 @@ pub struct News {
     pub through: u64,
     /// The listener now has all that was published here before this moment.
     pub clock: Timestamp,
-    pub sequel: Sequel,
+    pub continuation: Continuation,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -38,7 +38,7 @@ pub struct Item {
 
 /// What comes after a reply's notifications.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Sequel {
+pub enum Continuation {
     NothingYet,
     More,
     /// The database was handed to this node, in this epoch.

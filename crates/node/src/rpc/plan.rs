@@ -42,7 +42,7 @@ pub struct Anchor {
 
 /// One transaction's locks on a shard that is being handed over.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Bequest {
+pub struct LockTransfer {
     pub claim: Claim,
     pub process: u32,
     /// In the order of their steps.

@@ -12,7 +12,7 @@ use values::SqlState;
 
 use super::{
     channel::Frame,
-    message::{Early, Footing, Notice, Request, Reveal, Survey, Task},
+    message::{Early, Notice, Request, Reveal, StartPoint, Survey, Task},
     plan::{Part, Token},
     refusal::Refusal,
 };
@@ -21,9 +21,9 @@ use super::{
 const BACKUP_TENANT: &str = "pg_backup";
 
 /// To the owner this is an interactive transaction that has yet to run a statement.
-pub fn pin(shard: &ShardId, pin: Token, footing: Footing) -> Task {
+pub fn pin(shard: &ShardId, pin: Token, start_point: StartPoint) -> Task {
     let reveal = Reveal { early: Early::Counts, when_settled: false };
-    Task::Step { part: Arc::new(Part::new(shard.clone())), pin, footing, reveal }
+    Task::Step { part: Arc::new(Part::new(shard.clone())), pin, start_point, reveal }
 }
 
 pub fn part_of_a_backup(shard: &ShardId) -> Arc<Part> {
@@ -53,11 +53,12 @@ pub fn restrict(request: Request) -> Result<Request, Refusal> {
     let task = match task {
         Task::Snapshot { fresh } => Task::Snapshot { fresh },
         Task::BackUp { moment, known, .. } => Task::BackUp { part: part_of_a_backup(&shard), moment, known },
-        Task::Step { part, pin: token, footing: footing @ (Footing::Tip | Footing::Pinned), .. }
-            if part.all_statements().next().is_none() =>
-        {
-            pin(&shard, token, footing)
-        }
+        Task::Step {
+            part,
+            pin: token,
+            start_point: start_point @ (StartPoint::Tip | StartPoint::Pinned),
+            ..
+        } if part.all_statements().next().is_none() => pin(&shard, token, start_point),
         _ => return Err(refusal()),
     };
     Ok(Request::for_owner(&shard, task, resolve))

@@ -4,17 +4,40 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pages::Logged;
-use protocol::{ShardId, Timestamp};
+use protocol::{GroupId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-/// Every change after the moment that was asked for, up to another. Each shard's are in order.
+/// One of `count` equal shares of the groups.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Slice {
+    pub index: u16,
+    pub count: u16,
+}
+
+impl Slice {
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+    /// A shipper asks for up to so many at once.
+    pub const AT_ONCE: usize = 16;
+
+    pub fn holds(self, group: GroupId) -> bool {
+        group.0.checked_rem(self.count) == Some(self.index)
+    }
+}
+
+/// Every change to a slice after the moment that was asked for, up to another. Each shard's are in order.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Shipment {
     pub changes: Vec<(ShardId, Logged)>,
     pub through: Timestamp,
-    /// Whether that was the present.
-    pub is_current: bool,
+    /// As it was when the node was asked. It is no earlier than `through`.
+    pub present: Timestamp,
     pub retention: Duration,
+}
+
+impl Shipment {
+    pub fn logged_bytes(&self) -> usize {
+        self.changes.iter().map(|(_, logged)| logged.bytes.len()).sum()
+    }
 }
 
 /// A change that names nothing in the primary's bucket, or a piece of a copy.

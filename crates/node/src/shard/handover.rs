@@ -127,7 +127,7 @@ impl Handovers {
         })?;
 
         let locks = self.shards.locks_in(group, &shards);
-        join_all(locks.iter().map(|(shard, locks)| self.bequeath(group, shard, locks, to))).await;
+        join_all(locks.iter().map(|(shard, locks)| self.transfer_locks(group, shard, locks, to))).await;
 
         // Once the create is sent, it may land at any time, so there is no going back.
         for shard in &shards {
@@ -337,10 +337,12 @@ impl Handovers {
     }
 
     /// No lock is granted once we have stopped serving. One that does not arrive costs its holder a 40001.
-    async fn bequeath(&self, group: &Group, shard: &ShardId, locks: &RowLocks, to: IncarnationId) {
-        let bequests = locks.bequests();
-        if !bequests.is_empty() {
-            self.peers.ask_promptly(to, Request::Inherit(shard.clone(), group.epoch.next(), bequests)).await;
+    async fn transfer_locks(&self, group: &Group, shard: &ShardId, locks: &RowLocks, to: IncarnationId) {
+        let lock_transfers = locks.lock_transfers();
+        if !lock_transfers.is_empty() {
+            self.peers
+                .ask_promptly(to, Request::Inherit(shard.clone(), group.epoch.next(), lock_transfers))
+                .await;
         }
     }
 

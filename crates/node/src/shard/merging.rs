@@ -5,8 +5,8 @@
 
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
-/// They hold the lock for under a millisecond.
-const MOST: i32 = 16;
+/// They hold the lock for about a millisecond.
+const MOST: i32 = 32;
 const AT_FIRST: i32 = 4;
 /// So many run alone once even two could not be merged.
 const REST: i32 = 64;
@@ -34,7 +34,7 @@ impl MergeSize {
 
     pub fn note(&self, has_succeeded: bool) {
         let next = match self.0.load(Relaxed) {
-            size if has_succeeded => MOST.min(size + 1),
+            size if has_succeeded => MOST.min(size + 1 + size / 8),
             ..=2 => 2 - REST,
             size => (size + 1) / 2,
         };

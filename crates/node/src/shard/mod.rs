@@ -4,7 +4,6 @@
 //! Start at [`state`], which is one shard in memory, and then read [`locker`], [`run`] and [`write`].
 
 pub mod backpressure;
-pub mod bequests;
 pub mod capture;
 mod checkpoints;
 pub mod claims;
@@ -20,6 +19,7 @@ pub mod handover;
 pub mod head_starts;
 pub mod heir;
 pub mod lock;
+pub mod lock_transfers;
 pub mod lock_waits;
 pub mod locker;
 pub mod merging;

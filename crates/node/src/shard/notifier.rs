@@ -2,7 +2,7 @@
 //!
 //! A commit's notifications are *published* once it has settled and so have its database's earlier ones. They are then kept
 //! for a while, whoever listens, so a listener can follow a database to a new owner, or find a new node, after the fact.
-//! Nothing is stored. What cannot be handed out is owned up to: see [`Sequel`], and `gateway/listener.rs` for a node's death.
+//! Nothing is stored. What cannot be handed out is owned up to: see [`Continuation`], and `gateway/listener.rs` for a node's death.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -22,7 +22,7 @@ use tokio::sync::{Notify, SetOnce};
 use super::state::Shard;
 use crate::{
     rpc::{
-        news::{Item, News, Poll, Sequel},
+        news::{Continuation, Item, News, Poll},
         plan::Part,
         refusal::Cause,
     },
@@ -279,7 +279,7 @@ impl Notifier {
                 self.publish_settled(&mut state, &own);
                 state.news(&poll, &self.shared.clock)
             };
-            if !poll.waits || !news.items.is_empty() || news.sequel != Sequel::NothingYet {
+            if !poll.waits || !news.items.is_empty() || news.continuation != Continuation::NothingYet {
                 return news;
             }
             poll.after = Some(news.through);
@@ -311,13 +311,17 @@ impl Database {
 impl State {
     fn news(&self, poll: &Poll, clock: &Clock) -> News {
         let after = poll.after.unwrap_or(self.kept.newest);
-        let only =
-            |sequel| News { items: Vec::new(), through: self.kept.newest, clock: clock.stamp(), sequel };
+        let only = |continuation| News {
+            items: Vec::new(),
+            through: self.kept.newest,
+            clock: clock.stamp(),
+            continuation,
+        };
         let Some((id, epoch)) = &poll.database else {
             let has_gap =
                 |(id, it): (&ShardId, &Database)| it.dropped.0 > after && poll.interest.covers(&id.0);
             if self.kept.newest_dropped > after && self.databases.iter().any(has_gap) {
-                return only(Sequel::Dropped);
+                return only(Continuation::Dropped);
             }
             let has_ended = self.is_closed && self.databases.values().all(|it| it.unsettled.is_empty());
             let later = self.kept.commits.range((Bound::Excluded(after), Bound::Unbounded)).map(|(_, it)| it);
@@ -325,20 +329,21 @@ impl State {
                 later,
                 poll,
                 after,
-                only(if has_ended { Sequel::Ended } else { Sequel::NothingYet }),
+                only(if has_ended { Continuation::Ended } else { Continuation::NothingYet }),
             );
         };
         let Database { kept, dropped, .. } = &self.databases[id];
-        let sequel = match self.passed.get(&id.group()) {
-            _ if dropped.0 > after && dropped.1 >= *epoch => return only(Sequel::Dropped),
+        let continuation = match self.passed.get(&id.group()) {
+            _ if dropped.0 > after && dropped.1 >= *epoch => return only(Continuation::Dropped),
             // The group has been back and has left again, so we no longer know where it went in between.
-            Some((ours, ..)) if ours > epoch => return only(Sequel::Dropped),
-            Some(&(ours, holder, next)) if ours == *epoch => Sequel::Passed(holder, next),
-            _ => Sequel::NothingYet,
+            Some((ours, ..)) if ours > epoch => return only(Continuation::Dropped),
+            Some(&(ours, holder, next)) if ours == *epoch => Continuation::Passed(holder, next),
+            _ => Continuation::NothingYet,
         };
         let later = kept.range(kept.partition_point(|it| it.last <= after || it.commit.epoch < *epoch)..);
-        let later = later.take_while(|it| it.commit.epoch == *epoch || sequel == Sequel::NothingYet);
-        gather(later, poll, after, only(sequel))
+        let later =
+            later.take_while(|it| it.commit.epoch == *epoch || continuation == Continuation::NothingYet);
+        gather(later, poll, after, only(continuation))
     }
 }
 
@@ -359,7 +364,7 @@ fn gather<'a>(
             (first..).zip(&notifications[(first - before) as usize..])
         {
             if bytes > poll.most_bytes || looked_at == MOST_LOOKED_AT {
-                return News { through, clock: *at, sequel: Sequel::More, ..news };
+                return News { through, clock: *at, continuation: Continuation::More, ..news };
             }
             looked_at += 1;
             if poll.interest.covers(database) && poll.interest.wants(database, channel) {

@@ -15,11 +15,11 @@ use tokio::sync::{Notify, SetOnce};
 use values::SqlState;
 
 use super::{
-    bequests::Bequests,
     claims::{ATTEMPTS, Groups, NotClaimed, Purpose},
     expires::Expires,
     group::Group,
     head_starts::{Expected, HeadStarts},
+    lock_transfers::LockTransfers,
     row_locks::RowLocks,
     snapshots::Snapshotter,
     state::{Shard, database_in},
@@ -71,7 +71,7 @@ pub struct Shards {
     router: Arc<Router>,
     recovery: Arc<Recovery>,
     snapshotter: Arc<Snapshotter>,
-    bequests: Arc<Bequests>,
+    lock_transfers: Arc<LockTransfers>,
     slots: RwLock<Map<ShardId, Slot>>,
     opened: Notify,
     pub head_starts: Arc<HeadStarts>,
@@ -85,7 +85,7 @@ impl Shards {
         recovery: &Arc<Recovery>,
         snapshotter: &Arc<Snapshotter>,
         groups: &Arc<Groups>,
-        bequests: &Arc<Bequests>,
+        lock_transfers: &Arc<LockTransfers>,
     ) -> Arc<Self> {
         Arc::new(Self {
             shared: cx.shared.clone(),
@@ -98,7 +98,7 @@ impl Shards {
             router: router.clone(),
             recovery: recovery.clone(),
             snapshotter: snapshotter.clone(),
-            bequests: bequests.clone(),
+            lock_transfers: lock_transfers.clone(),
             slots: RwLock::default(),
             opened: Notify::new(),
             head_starts: HeadStarts::new(cx),
@@ -124,14 +124,14 @@ impl Shards {
 
     /// Those of a group's `open` shards, and those that came with it and whose shards are not open.
     pub fn locks_in(&self, group: &Group, open: &[Arc<Shard>]) -> BTreeMap<ShardId, Arc<RowLocks>> {
-        let mut locks = self.bequests.locks_in(group.id, group.epoch);
+        let mut locks = self.lock_transfers.locks_in(group.id, group.epoch);
         locks.extend(open.iter().filter_map(|it| Some((it.id.clone(), it.row_locks.get()?.clone()))));
         locks
     }
 
     /// Whether we have been sent locks on a shard, and are still finding out whether its group is ours.
     pub fn is_inheriting(&self) -> bool {
-        self.bequests.shards().iter().any(|id| {
+        self.lock_transfers.shards().iter().any(|id| {
             self.groups.get(id.group()).is_none_or(|group| !group.is_won.initialized())
                 && matches!(self.slots.read().get(id), Some(Slot::Opening(it)) if !it.initialized())
         })
@@ -408,7 +408,7 @@ impl Shards {
         if let Some(chores) = record.chores.filter(|_| logs == 0) {
             state.expires = Expires::from_chores(chores, (now, self.shared.clock.bucket_time()));
         }
-        if let Some(locks) = self.bequests.locks_on(id, group.epoch) {
+        if let Some(locks) = self.lock_transfers.locks_on(id, group.epoch) {
             shard.row_locks = locks.into();
         }
         let shard = Arc::new(shard);

@@ -17,7 +17,7 @@ use protocol::{Epoch, IncarnationId, Members, Ticket, Tip, Version};
 use sql::{Reclaim, Reservation};
 
 use super::{
-    bequests::Bequests,
+    lock_transfers::LockTransfers,
     overlay::Overlay,
     past_holders::Watch,
     readers::{Reader, Readers},
@@ -108,12 +108,12 @@ pub struct Pins {
     table: Mutex<Map<Token, Pin>>,
     pub readers: Readers,
     pub streams: Streams,
-    pub bequests: Arc<Bequests>,
+    pub lock_transfers: Arc<LockTransfers>,
 }
 
 impl Pins {
     pub fn new(cx: &Context) -> Arc<Self> {
-        let (table, readers, streams, bequests) = Default::default();
+        let (table, readers, streams, lock_transfers) = Default::default();
         let pins = Arc::new(Self {
             shared: cx.shared.clone(),
             host: cx.host.clone(),
@@ -121,7 +121,7 @@ impl Pins {
             table,
             readers,
             streams,
-            bequests,
+            lock_transfers,
         });
         cx.shared.engine.pool().reclaim_from(Arc::<Self>::downgrade(&pins));
         pins
@@ -230,7 +230,7 @@ impl Pins {
             for pin in self.table.lock().values().filter(|pin| pin.is_idle_for(ASK_AFTER, now)) {
                 pin.claim.inspect(|claim| idle.entry(claim.node).or_default().push(claim.token));
             }
-            for claim in self.bequests.claims().into_iter().chain(self.streams.claims()) {
+            for claim in self.lock_transfers.claims().into_iter().chain(self.streams.claims()) {
                 idle.entry(claim.node).or_default().push(claim.token);
             }
             join_all(idle.into_iter().map(|(node, tokens)| self.ask_about(&peers, node, tokens))).await;
@@ -244,7 +244,7 @@ impl Pins {
             _ if self.host.timeout(ASK_AFTER, self.members.is_gone(node)).await == Some(true) => tokens,
             _ => return,
         });
-        ended.iter().for_each(|&transaction| self.bequests.forget(transaction, None));
+        ended.iter().for_each(|&transaction| self.lock_transfers.forget(transaction, None));
         self.streams.end_claims(|claim| ended.contains(&claim.token));
         let has_ended = |pin: &Pin| pin.claim.is_some_and(|claim| ended.contains(&claim.token));
         let _ended: Vec<_> = self.table.lock().extract_if(|_, pin| has_ended(pin)).collect();

@@ -35,7 +35,7 @@ use sql::{
 use tokio::sync::Notify;
 
 use super::past_holders::PastHolders;
-use crate::rpc::plan::{Bequest, Claim, Granted, Part, Token};
+use crate::rpc::plan::{Claim, Granted, LockTransfer, Part, Token};
 
 /// So many of those in a waiter's way are named.
 const MOST_BLOCKERS: usize = 32;
@@ -286,7 +286,7 @@ impl RowLocks {
     }
 
     /// What the open transactions hold, for the shard's next owner.
-    pub fn bequests(&self) -> Vec<Bequest> {
+    pub fn lock_transfers(&self) -> Vec<LockTransfer> {
         let mut all = std::collections::BTreeMap::new();
         for (&target, queue) in &self.state.lock().queues {
             for &Entry { by, mode, step, skips, is_given_back, .. } in
@@ -294,9 +294,9 @@ impl RowLocks {
             {
                 let Some(node) = by.node else { continue };
                 let (claim, process) = (Claim { node, token: by.transaction }, by.process);
-                let bequest =
-                    all.entry(claim.token.0).or_insert(Bequest { claim, process, granted: Vec::new() });
-                bequest.granted.push(Granted { target, mode, step, skips, is_given_back });
+                let lock_transfer =
+                    all.entry(claim.token.0).or_insert(LockTransfer { claim, process, granted: Vec::new() });
+                lock_transfer.granted.push(Granted { target, mode, step, skips, is_given_back });
             }
         }
         all.values_mut().for_each(|it| it.granted.sort_by_key(|it| it.step));

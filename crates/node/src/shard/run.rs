@@ -7,7 +7,7 @@ use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use front::{Terms, count_answers};
-use host::{Debts, Host, POLL_EVERY, Thread};
+use host::{Debts, Host, POLL_EVERY, Thread, Turn};
 use pages::{Difference, Held, Image, Miss, OnMiss, PageError, Spill};
 use parking_lot::Mutex;
 use sql::{
@@ -65,7 +65,7 @@ pub struct Ran {
 pub struct Short {
     index: usize,
     pub shortage: Box<sql::Shortage>,
-    /// See [`sql::locks::Prelude::tentative`].
+    /// See [`sql::locks::PartialRun::tentative`].
     pub tentative: usize,
 }
 
@@ -315,7 +315,7 @@ impl Runner {
             return Err(Need::Thread.into());
         }
         let (earlier, locking) = self.starting_point(shard, image, part, goal, effort);
-        let began = self.host.now();
+        let turn = Turn::begin(&self.host);
         let performed = self.briefly(part.tenant(), |budget| {
             let (locking, rights_change) = (locking.clone(), effort.rights_change.as_ref());
             let options = RunOptions { budget, locking, rights_change, ..inline(shard, goal) };
@@ -328,7 +328,7 @@ impl Runner {
                 options,
             )
         });
-        let took = self.host.now() - began;
+        let took = turn.time_taken(&self.host);
         self.count(shard, part, goal, performed.as_ref().ok(), took);
         part.spend(|spent| spent.on_processor += took);
         self.conclude(shard, part, goal, performed, effort).await
@@ -340,25 +340,26 @@ impl Runner {
         let locking = Some(locking(shard, first, Goal::Commit, None)).filter(|it| it.is_taken.is_none())?;
         let (budget, limits) = (Some(self.budget_of(first.tenant())), first.terms.limits);
         let options = RunOptions { budget, limits, locking, ..inline(shard, Goal::Commit) };
-        let (round, began) = (engine.capture.round(), self.host.now());
+        let (round, turn) = (engine.capture.round(), Turn::begin(&self.host));
         let merged =
             engine.run_merged(image, &Vec::from_iter(parts.iter().map(|it| &it.statements[..])), &options);
-        let (count, now) = (merged.as_ref().map_or(0, |it| it.transactions.len()), self.host.now());
-        if now - began > Debts::BRIEF * count.max(1) as u32 {
-            front.debts.charge(first.tenant(), now - began, now);
+        let count = merged.as_ref().map_or(0, |it| it.transactions.len());
+        let took = turn.time_taken_by(&self.host, count);
+        if took > Debts::BRIEF * count.max(1) as u32 {
+            front.debts.charge(first.tenant(), took, self.host.now());
         }
         let ran = merged.as_ref().map(|it| Ran::of_image(it.image.clone(), round));
-        self.count(shard, first, Goal::Commit, ran.as_ref(), now - began);
+        self.count(shard, first, Goal::Commit, ran.as_ref(), took);
         let sql::Merged { mut transactions, have_run_twice, .. } = merged?;
         for ((answers, _), part) in transactions.iter_mut().zip(parts) {
-            part.spend(|spent| spent.on_processor += (now - began) / count as u32);
+            part.spend(|spent| spent.on_processor += took / count as u32);
             part.spending.report(answers);
             count_answers(answers, &front.transit, first.tenant()).ok()?;
         }
         Some(Merged { transactions, change: ran?.change(image), have_run_twice })
     }
 
-    /// Adds an attempt to `pg_stat_database`. A brief one never waits, so the clock gives its processor time.
+    /// Adds an attempt to `pg_stat_database`.
     fn count(&self, shard: &Shard, part: &Part, goal: Goal, ran: Option<&Ran>, processor_time: Duration) {
         let is_present = part.terms.as_of.is_none() && (goal == Goal::Commit || !part.may_write());
         let image = ran.and_then(|ran| ran.image.as_ref()).filter(|_| is_present);
@@ -569,7 +570,7 @@ impl Runner {
         goal: Goal,
         effort: &mut Effort,
     ) -> Result<Ran, Refusal> {
-        let _shown = self.show(part, Occupation::Running);
+        let shown = self.show(part, Occupation::Running);
         let thread = match mem::replace(&mut effort.has_had_thread, true) && thread.is_none() {
             true => Some(self.await_thread(part.tenant()).await),
             false => thread,
@@ -584,7 +585,7 @@ impl Runner {
         let (watched, spill) = (progress.clone(), Mutex::new(effort.spill.take()));
         let (moves_table, rights_change) = (effort.moves_table, effort.rights_change.clone());
         let streaming = effort.ground.clone().map(|ground| (ground, self.pins.clone(), self.shared.clone()));
-        let host = self.host.clone();
+        let (host, waiters) = (self.host.clone(), shown.waiters());
         let work = move |engine: &Engine, options: RunOptions| {
             let run: Run<'_> = &|image, statements, options| match (&streaming, statements) {
                 (Some((ground, pins, shared)), [only]) => {
@@ -599,8 +600,8 @@ impl Runner {
                 rights_change: rights_change.as_ref(),
                 ..options
             };
-            let run = || perform(run, engine, &base, &earlier, &whole, options);
-            let readings = || (host.now(), host.thread_time(), base.fetched_so_far().1);
+            let run = || waiters.watch(&host, || perform(run, engine, &base, &earlier, &whole, options));
+            let readings = || (host.thread_time(), waiters.time());
             let mut before = None;
             whole.spend(|_| before = Some(readings()));
             let (performed, ran_on) = match spill.lock().take() {
@@ -610,9 +611,7 @@ impl Runner {
                 None => (run(), base.clone()),
             };
             if let Some((before, after)) = before.map(|before| (before, readings())) {
-                // The wait for pages is the whole database's.
-                let busy = after.1.saturating_sub(before.1);
-                let waited = (after.2 - before.2).min((after.0 - before.0).saturating_sub(busy));
+                let (busy, waited) = (after.0.saturating_sub(before.0), after.1 - before.1);
                 whole.spend(|it| {
                     (it.on_processor, it.on_pages) = (it.on_processor + busy, it.on_pages + waited)
                 });
@@ -660,10 +659,10 @@ impl Runner {
 
     /// Does work on this thread, and charges the tenant if it was not brief.
     fn within<T>(&self, budget: u64, tenant: &str, work: impl FnOnce(Option<u64>) -> T) -> T {
-        let (debts, began) = (&self.shared.front.debts, self.host.now());
-        let (done, now) = (work(Some(budget)), self.host.now());
-        if now - began > Debts::BRIEF {
-            debts.charge(tenant, now - began, now);
+        let (turn, done) = (Turn::begin(&self.host), work(Some(budget)));
+        let took = turn.time_taken(&self.host);
+        if took > Debts::BRIEF {
+            self.shared.front.debts.charge(tenant, took, self.host.now());
         }
         done
     }
@@ -830,8 +829,8 @@ fn perform_once(
             {
                 return Err(Halt::Conflict);
             }
-            Err(Stop::Short(index, shortage, prelude)) => {
-                let sql::locks::Prelude { mut answers, tentative } = *prelude;
+            Err(Stop::Short(index, shortage, partial_run)) => {
+                let sql::locks::PartialRun { mut answers, tentative } = *partial_run;
                 short = Some(Box::new(Short {
                     index: index - earlier.len(),
                     shortage: shortage.into(),

@@ -341,7 +341,7 @@ impl Shard {
         self.row_locks.get()?.holder(part.interactive?)
     }
 
-    /// The part commits on top of `version`. If it has no steps, it is only a transaction's errand to a sequence.
+    /// The part commits on top of `version`. If it has no steps, it is only a transaction's draw from a sequence.
     pub fn release_rows(&self, part: &Part, footprint: &sql::locks::Footprint, version: protocol::Version) {
         let is_new = |lock: &sql::locks::Wanted| lock.mode.stops_writers() && !part.statements.is_empty();
         let mut passed = footprint.locks().filter(is_new).peekable();

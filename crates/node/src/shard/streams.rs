@@ -17,7 +17,7 @@ use std::{
 };
 
 use host::{Instant, POLL_EVERY};
-use pages::{Image, Spill};
+use pages::{Image, Spill, Waiters};
 use parking_lot::Mutex;
 use protocol::Timestamp;
 use sql::{Answer, Engine, FREE_BYTES, Reservation, Run, RunOptions, Statement, Stop};
@@ -86,6 +86,8 @@ struct Producer {
     orders: Sender<bool>,
     produced: Receiver<Produced>,
     stop: Arc<AtomicBool>,
+    /// While it waits for a page, so does its caller.
+    waiters: Waiters,
     /// In a simulation, nothing else may happen until it has ended.
     awaited: Option<JoinHandle<()>>,
 }
@@ -129,7 +131,8 @@ impl Streams {
             },
         };
         loop {
-            match stream.producer.produced.recv_timeout(POLL_EVERY) {
+            let receive = || stream.producer.produced.recv_timeout(POLL_EVERY);
+            match if stream.producer.waiters.any() { Waiters::count(receive) } else { receive() } {
                 Ok(Produced::End(run)) => return *run,
                 Ok(Produced::Window(answer, disk_bytes)) => {
                     stream.disk_bytes = disk_bytes;
@@ -241,6 +244,8 @@ impl Producer {
         let &RunOptions { last, era, is_past, on_miss, limits, .. } = options;
         let (locking, cancel) = (options.locking.clone(), Some(stop.clone()));
         let is_simulated = !shared.config.tuning.threads_may_block;
+        let waiters = Waiters::default();
+        let watching = waiters.clone();
         let work = move || {
             let (payer, defaults) = (payer.as_deref(), RunOptions::new(&database));
             let options =
@@ -257,7 +262,11 @@ impl Producer {
             };
             // Which of an engine's workers a new thread is given depends on the threads that the process has had.
             let own = is_simulated.then(|| Engine::new(shared.engine.pool().clone()));
-            let run = || own.as_ref().unwrap_or(&shared.engine).run(&image, &[&statement], &options);
+            let run = || {
+                watching.watch(&shared.host, || {
+                    own.as_ref().unwrap_or(&shared.engine).run(&image, &[&statement], &options)
+                })
+            };
             let disk_bytes = limits.temp_file_limit.unwrap_or(SORTED_BYTES + 2 * image.bytes_in_use());
             let written = || Spill::disk_bytes_left().map_or(0, |left| disk_bytes - left);
             let taker = |answer| give(Produced::Window(answer, written())) && ordered.recv() == Ok(true);
@@ -274,7 +283,7 @@ impl Producer {
             std::thread::Builder::new().name("stream".into()).stack_size(host::STACK_BYTES).spawn(work);
         let thread =
             thread.map_err(|error| failure(&format!("could not start a query's thread: {error}")))?;
-        Ok(Self { orders, produced, stop, awaited: is_simulated.then_some(thread) })
+        Ok(Self { orders, produced, stop, waiters, awaited: is_simulated.then_some(thread) })
     }
 }
 

@@ -21,6 +21,9 @@ use crate::{
     shared::{Context, Shared},
 };
 
+/// About a millisecond. A busy database's run may have tens of thousands, none of which has to wait.
+const CHANGES_IN_A_TURN: usize = 64;
+
 impl Shipped {
     fn is_in(&self, tip: &Tip<Image>) -> bool {
         match self.follows {
@@ -68,9 +71,12 @@ impl Applier {
     /// Replies once every change of the run is durable, whoever's call has appended it.
     pub async fn apply(&self, shard: &Arc<Shard>, run: &[Shipped]) -> Result<Reply, Refusal> {
         let part = Part::new(shard.id.clone());
-        for change in run {
+        for (index, change) in run.iter().enumerate() {
             if !change.is_in(&shard.tip(self.host.now())?) {
                 self.append(shard, &part, change).await?;
+            }
+            if (index + 1) % CHANGES_IN_A_TURN == 0 {
+                host::give_way().await;
             }
         }
         let gate = shard.tip(self.host.now())?.gate().clone();

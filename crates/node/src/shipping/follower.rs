@@ -5,11 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use bucket::Bucket;
 use front::Cancel;
-use futures::{
-    StreamExt, TryStreamExt,
-    future::{OptionFuture, try_join_all},
-    stream,
-};
+use futures::{StreamExt, TryStreamExt, future::OptionFuture, stream};
 use host::{Host, TICK};
 use parking_lot::Mutex;
 use protocol::{IncarnationId, Members, ShardId, Timestamp};
@@ -151,12 +147,18 @@ impl Follower {
         }
     }
 
+    /// Each batch is read while the last is being applied.
     async fn apply(&self, windows: &Windows, waiting: &[Window]) -> Result<(), BackupError> {
-        let mut all = Runs::new();
-        for runs in try_join_all(waiting.iter().map(|window| windows.runs_of(window))).await? {
-            runs.into_iter().for_each(|(shard, run)| all.entry(shard).or_default().extend(run));
+        let mut runs = Runs::new();
+        for batch in windows.batches(waiting) {
+            let (next, sent) = futures::join!(batch, self.send_all(runs));
+            runs = sent.and(Ok(next?))?;
         }
-        let sends = stream::iter(all).map(|(shard, run)| self.send(shard, run.into()));
+        self.send_all(runs).await
+    }
+
+    async fn send_all(&self, runs: Runs) -> Result<(), BackupError> {
+        let sends = stream::iter(runs).map(|(shard, run)| self.send(shard, run.into()));
         let sent = sends.buffer_unordered(SHARDS_AT_ONCE).try_collect().await;
         sent.map_err(|refusal| BackupError::Source(refusal.into_error().message))
     }

@@ -16,6 +16,7 @@
 pub mod applied;
 pub mod applier;
 pub mod follower;
+mod plan;
 pub mod shipper;
 pub mod succession;
 pub mod windows;

@@ -12,12 +12,13 @@ use protocol::{ShardId, Timestamp, keys, retirement};
 use tokio::sync::{Semaphore, mpsc};
 
 use super::{
+    plan::{Outcome, Plan},
     succession::Purpose,
     windows::{POLL_FOR_WINDOW, Runs, Window, Windows},
 };
 use crate::{
     admin::backup::{Backup, BackupError, Standing},
-    rpc::shipping::{Blob, Follows, Shipment, Shipped},
+    rpc::shipping::{Blob, Follows, Shipment, Shipped, Slice},
 };
 
 /// From the start of one window that reaches the present to the next. Each costs the primary a PUT, two LISTs, and a log write at
@@ -26,12 +27,19 @@ const PAUSE: Duration = Duration::from_millis(500);
 const PAUSE_IF_EMPTY: Duration = Duration::from_secs(1);
 /// A shipper that works stores a window more often than this.
 const RIVAL_PATIENCE: Duration = Duration::from_secs(2);
-/// The longest window that is asked for at first. While we are behind they grow, until they hold so many bytes.
-const USUAL_SPAN: Duration = Duration::from_secs(2);
-const AMPLE_BYTES: usize = 16 << 20;
 /// Staged changes and pieces of copies that are in memory at once.
 const LARGE_AT_ONCE: usize = 16;
+/// Of a copy, and about as many in a slice.
 const PARTS_IN_A_PIECE: usize = 4;
+
+/// A window that has yet to be created.
+struct Fetched {
+    /// With those changes that are not stored yet.
+    shipment: Shipment,
+    stored: Vec<Blob>,
+    /// Of all its changes, as they were logged.
+    bytes: usize,
+}
 
 pub struct Shipper {
     pub backup: Backup,
@@ -125,7 +133,7 @@ impl Shipper {
             let (fetched, to_store) = mpsc::channel(1);
             tokio::select! {
                 biased;
-                Err(failure) = self.keep_fetching(last.through, fetched) => return Err(failure),
+                Err(failure) = self.keep_fetching(&windows, &last, fetched) => return Err(failure),
                 ours = self.keep_storing(&windows, last.number, to_store) => seen = Some(ours?),
             }
         }
@@ -134,34 +142,81 @@ impl Shipper {
     /// The next window is fetched while the last is being stored.
     async fn keep_fetching(
         &self,
-        mut after: Timestamp,
-        fetched: mpsc::Sender<Shipment>,
+        windows: &Windows,
+        last: &Window,
+        fetched: mpsc::Sender<Fetched>,
     ) -> Result<Infallible, BackupError> {
-        let (Backup { host, source, .. }, mut span) = (&self.backup, USUAL_SPAN);
+        let (host, mut plan) = (&self.backup.host, Plan::USUAL);
+        let (mut number, mut after) = (last.number + 1, last.through);
         loop {
             let (room, began) =
                 (fetched.reserve().await.expect("both ends are dropped together"), host.now());
-            let shipment = match source.shipment(after, span).await {
-                Ok(shipment) => shipment,
+            let next = match self.fetch(windows, number, after, plan).await {
+                Ok(next) => next,
                 Err(BackupError::Expired(why)) => return Err(BackupError::LeftBehind(why)),
                 Err(error) => {
                     tracing::error!(%error, "the source gives no window, so the standby is falling behind");
                     host.sleep(RIVAL_PATIENCE).await;
+                    plan = Plan::USUAL;
                     continue;
                 }
             };
-            let pause = match (shipment.is_current, shipment.changes.is_empty()) {
+            let Shipment { through, present, .. } = next.shipment;
+            let pause = match (through == present, next.bytes) {
                 (false, _) => Duration::ZERO,
-                (true, false) => PAUSE,
-                (true, true) => PAUSE_IF_EMPTY,
+                (true, 0) => PAUSE_IF_EMPTY,
+                (true, _) => PAUSE,
             };
-            span = next_span(&shipment, after, span);
-            if shipment.through > after {
-                after = shipment.through;
-                room.send(shipment);
+            let outcome =
+                Outcome { length: through.since(after), bytes: next.bytes, behind: present.since(through) };
+            plan = plan.next(outcome, PARTS_IN_A_PIECE * self.part_bytes);
+            if through > after {
+                (number, after) = (number + 1, through);
+                room.send(next);
             }
             host.sleep_until(began + pause).await;
         }
+    }
+
+    async fn fetch(
+        &self,
+        windows: &Windows,
+        number: u64,
+        after: Timestamp,
+        plan: Plan,
+    ) -> Result<Fetched, BackupError> {
+        if plan.slices == 1 {
+            let shipment = self.backup.source.shipment(after, plan.span, Slice::WHOLE).await?;
+            return Ok(Fetched { bytes: shipment.logged_bytes(), shipment, stored: Vec::new() });
+        }
+        let (through, turns) = (after.plus(plan.span), &Semaphore::new(LARGE_AT_ONCE));
+        // An owner may cut any answer short, and the window ends at the same moment for all.
+        let store_slice = |index| async move {
+            let (slice, mut reached) = (Slice { index, count: plan.slices }, after);
+            let (mut stored, mut bytes) = (Vec::new(), 0);
+            loop {
+                let mut shipment =
+                    self.backup.source.shipment(reached, through.since(reached), slice).await?;
+                bytes += shipment.logged_bytes();
+                stored
+                    .extend(self.store(windows, number, std::mem::take(&mut shipment.changes), turns).await?);
+                reached = reached.max(shipment.through);
+                if reached >= through {
+                    return Ok::<_, BackupError>(Fetched { shipment, stored, bytes });
+                }
+            }
+        };
+        let slices: Vec<_> = stream::iter(0..plan.slices)
+            .map(store_slice)
+            .buffer_unordered(Slice::AT_ONCE)
+            .try_collect()
+            .await?;
+        let join = |earlier: Fetched, Fetched { shipment, stored, bytes }| Fetched {
+            shipment,
+            stored: [earlier.stored, stored].concat(),
+            bytes: earlier.bytes + bytes,
+        };
+        Ok(slices.into_iter().reduce(join).expect("there are several"))
     }
 
     /// Once it is better to begin again from the newest window, this returns the number of our last.
@@ -169,34 +224,48 @@ impl Shipper {
         &self,
         windows: &Windows,
         mut number: u64,
-        mut fetched: mpsc::Receiver<Shipment>,
+        mut fetched: mpsc::Receiver<Fetched>,
     ) -> Result<u64, PageError> {
-        let host = &self.backup.host;
+        let (host, turns) = (&self.backup.host, &Semaphore::new(LARGE_AT_ONCE));
         loop {
-            let Some(shipment) = host.timeout(RIVAL_PATIENCE, fetched.recv()).await.flatten() else {
+            let Some(next) = host.timeout(RIVAL_PATIENCE, fetched.recv()).await.flatten() else {
                 if windows.has_one_after(number).await {
                     return Ok(number);
                 }
                 continue;
             };
             number += 1;
-            let Shipment { changes, through, retention, .. } = shipment;
-            let runs = match self.detach_all(windows, number, changes).await {
-                Ok(runs) if runs.is_empty() => None,
-                Ok(runs) => {
-                    let runs = postcard::to_stdvec(&runs).expect("stored types serialize").into();
-                    Some(windows.blobs.store(number, runs, self.part_bytes).await)
-                }
+            let Fetched { shipment: Shipment { changes, through, retention, .. }, stored: mut runs, .. } =
+                next;
+            match self.store(windows, number, changes, turns).await {
+                Ok(blob) => runs.extend(blob),
                 Err(error) => {
                     tracing::error!(%error, "a change cannot be read, so the standby is falling behind");
                     host.sleep(RIVAL_PATIENCE).await;
                     return Ok(number - 1);
                 }
-            };
+            }
             if windows.create(Window { number, through, retention, is_final: false, runs }).await?.is_some() {
                 return Ok(number - 1);
             }
         }
+    }
+
+    /// `None` if there are no changes.
+    async fn store(
+        &self,
+        windows: &Windows,
+        number: u64,
+        changes: Vec<(ShardId, Logged)>,
+        turns: &Semaphore,
+    ) -> Result<Option<Blob>, PageError> {
+        let runs = self.detach_all(windows, number, changes, turns).await?;
+        if runs.is_empty() {
+            return Ok(None);
+        }
+        let encode = move || postcard::to_stdvec(&runs).expect("stored types serialize");
+        let bytes = self.backup.host.offload(encode).await.into();
+        Ok(Some(windows.blobs.store(number, bytes, self.part_bytes).await))
     }
 
     async fn detach_all(
@@ -204,8 +273,9 @@ impl Shipper {
         windows: &Windows,
         number: u64,
         changes: Vec<(ShardId, Logged)>,
+        turns: &Semaphore,
     ) -> Result<Runs, PageError> {
-        let (mut runs, mut large, turns) = (Runs::new(), Vec::new(), &Semaphore::new(LARGE_AT_ONCE));
+        let (mut runs, mut large) = (Runs::new(), Vec::new());
         for (shard, logged) in changes {
             if logged.previous >= logged.stamp {
                 return Err(Corrupt::new(&keys::shard(&shard), "two of its changes have one stamp").into());
@@ -247,28 +317,17 @@ impl Shipper {
                 delta: windows.blobs.store(number, delta, self.part_bytes).await,
             }
         };
+        let turn = turns.acquire().await;
         let pieces = &match self.backup.source.pages.detach(&keys::shard(shard), bytes).await? {
             Detached::Whole(delta) => return Ok(vec![ship(0, delta).await]),
             Detached::Fork(pieces) => pieces,
         };
+        drop(turn);
         let ship_piece = |length: std::ops::Range<u32>| async move {
             let _turn = turns.acquire().await;
             Ok(ship(length.start, pieces.read(length).await?).await)
         };
         let lengths = pieces.lengths((PARTS_IN_A_PIECE * self.part_bytes).div_ceil(PAGE_SIZE) as u32);
         stream::iter(lengths).map(ship_piece).buffered(LARGE_AT_ONCE).try_collect().await
-    }
-}
-
-/// What the other owners send beyond the end of a window that one has cut short is wasted.
-fn next_span(shipment: &Shipment, after: Timestamp, asked: Duration) -> Duration {
-    let length = shipment.through.since(after);
-    let bytes: usize = shipment.changes.iter().map(|(_, logged)| logged.bytes.len()).sum();
-    if shipment.is_current {
-        USUAL_SPAN
-    } else if length < asked || bytes >= AMPLE_BYTES {
-        length.max(asked / 4).max(host::POLL_EVERY)
-    } else {
-        length.saturating_mul(2)
     }
 }

@@ -46,8 +46,8 @@ pub struct Window {
     /// The primary's.
     pub retention: Duration,
     pub is_final: bool,
-    /// `None` if nothing changed.
-    pub(super) runs: Option<Blob>,
+    /// Each holds [`Runs`]. A shard that is in several has its earlier changes in the earlier.
+    pub(super) runs: Vec<Blob>,
 }
 
 impl Window {
@@ -162,7 +162,7 @@ pub struct Windows {
 impl Windows {
     /// They follow the backup of this moment.
     pub(crate) fn new(host: &Host, bucket: &Bucket, moment: Timestamp, retention: Duration) -> Self {
-        let backup = Window { number: 0, through: moment, retention, is_final: false, runs: None };
+        let backup = Window { number: 0, through: moment, retention, is_final: false, runs: Vec::new() };
         Self { blobs: Blobs { host: host.clone(), bucket: bucket.clone() }, backup }
     }
 
@@ -214,7 +214,7 @@ impl Windows {
     pub async fn close(&self) -> Result<Window, PageError> {
         let mut last = self.newest().await?;
         while !last.is_final {
-            let ours = Window { number: last.number + 1, is_final: true, runs: None, ..last };
+            let ours = Window { number: last.number + 1, is_final: true, runs: Vec::new(), ..last };
             last = match self.create(ours).await? {
                 // To list first would give a shipper the next number too.
                 Some(rival) if !rival.is_final => rival,
@@ -236,17 +236,43 @@ impl Windows {
             let applied = waiting.remove(0);
             waiting.retain(|window| {
                 let fits = bytes < BYTES_AT_ONCE;
-                bytes += window.runs.as_ref().map_or(0, Blob::size_in_bytes);
+                bytes += window.runs.iter().map(Blob::size_in_bytes).sum::<u64>();
                 fits
             });
             return Ok(Backlog { applied, waiting });
         }
     }
 
-    pub(super) async fn runs_of(&self, window: &Window) -> Result<Runs, PageError> {
-        let Some(blob) = &window.runs else { return Ok(Runs::new()) };
-        let runs = postcard::from_bytes(&self.blobs.read(blob).await?);
-        Ok(runs.map_err(|error| Corrupt::new(&numbered(WINDOWS, window.number), error))?)
+    /// All their changes, in batches that fit in memory. Each must be applied before the next.
+    pub(super) fn batches<'w>(
+        &'w self,
+        windows: &'w [Window],
+    ) -> Vec<impl Future<Output = Result<Runs, PageError>> + 'w> {
+        let (mut batches, mut bytes) = (Vec::<Vec<_>>::new(), BYTES_AT_ONCE);
+        for window in windows {
+            for blob in &window.runs {
+                if bytes >= BYTES_AT_ONCE {
+                    batches.push(Vec::new());
+                    bytes = 0;
+                }
+                bytes += blob.size_in_bytes();
+                batches.last_mut().expect("one has been pushed").push(self.runs_in(window.number, blob));
+            }
+        }
+        let merge = |batch| async move {
+            let mut all = Runs::new();
+            for (shard, run) in try_join_all(batch).await?.into_iter().flatten() {
+                all.entry(shard).or_default().extend(run);
+            }
+            Ok(all)
+        };
+        batches.into_iter().map(merge).collect()
+    }
+
+    async fn runs_in(&self, number: u64, blob: &Blob) -> Result<Runs, PageError> {
+        let bytes = self.blobs.read(blob).await?;
+        let runs = self.blobs.host.offload(move || postcard::from_bytes(&bytes)).await;
+        Ok(runs.map_err(|error| Corrupt::new(&numbered(WINDOWS, number), error))?)
     }
 
     pub(super) async fn mark_applied(&self, window: &Window) {

@@ -42,6 +42,8 @@ const MOST_BYTES_OF_ONE: usize = 1 << 20;
 const WAIT_FOR_ONE: Duration = Duration::from_secs(5);
 /// Each may have to be claimed, or opened, or read from the bucket.
 const GROUPS_AT_ONCE: usize = 64;
+/// The last window of a fence takes every group over, and no cluster takes writes until it has.
+const SHIPPED_GROUPS_AT_ONCE: usize = 256;
 const SHARDS_OF_A_GROUP_AT_ONCE: usize = 4;
 const STAGED_AT_ONCE: usize = 32;
 /// Each takes a few requests, one after another, so a long history of few rows could outlast the window's deadline.
@@ -196,15 +198,17 @@ impl Feeder {
 
     pub async fn of_groups(&self, asked: GroupsWindow) -> Result<Reply, Refusal> {
         let (patterns, through) = (Patterns::new(&asked.patterns), asked.through);
-        let (proof, gathering, missed) =
-            self.gather_groups(asked, &self.kept_rows, &|name| patterns.cover(&name.0)).await?;
+        let (proof, gathering, missed) = self
+            .gather_groups(asked, GROUPS_AT_ONCE, &self.kept_rows, &|name| patterns.cover(&name.0))
+            .await?;
         let window = self.finish(gathering, through, true).await?;
         Ok(Reply::Changes(proof.covers(Box::new(Changes { window, missed }))))
     }
 
     /// Of every database, whatever the patterns say.
     pub async fn deltas_of_groups(&self, asked: GroupsWindow) -> Result<Reply, Refusal> {
-        let (proof, mut gathering, missed) = self.gather_groups(asked, &self.kept_deltas, &|_| true).await?;
+        let (proof, mut gathering, missed) =
+            self.gather_groups(asked, SHIPPED_GROUPS_AT_ONCE, &self.kept_deltas, &|_| true).await?;
         gathering.cut();
         let gathered = Gathered { found: gathering.found, through: Timestamp(gathering.through), missed };
         Ok(Reply::Deltas(proof.covers(Box::new(gathered))))
@@ -213,6 +217,7 @@ impl Feeder {
     async fn gather_groups<T: Extract>(
         &self,
         asked: GroupsWindow,
+        at_once: usize,
         kept: &Arc<Mutex<Kept<T>>>,
         is_wanted: &IsWanted<'_>,
     ) -> Result<(Proof, Gathering<T>, Missed), Refusal> {
@@ -230,8 +235,7 @@ impl Feeder {
                 Err(refusal) => Err(refusal),
             }
         };
-        let missed =
-            stream::iter(asked.groups).map(miss).buffer_unordered(GROUPS_AT_ONCE).try_concat().await?;
+        let missed = stream::iter(asked.groups).map(miss).buffer_unordered(at_once).try_concat().await?;
         let (mut gathering, in_part) =
             (gathering.into_inner(), BTreeSet::from_iter(missed.iter().map(|it| it.0)));
         gathering.found.retain(|(shard, _)| in_part.is_empty() || !in_part.contains(&shard.group()));
@@ -288,7 +292,9 @@ impl Feeder {
         self.health.within_deadline(shard.witnessed.wait()).await?;
         let mut stretches = 0..MOST_STRETCHES;
         while reached < gathering.lock().through {
-            if let Some(Found { changes, lost_through }) = shard.with_past(|past| past.recent(reached)) {
+            if let Some(Found { changes, lost_through }) =
+                shard.with_past(|past| past.recent(reached, through.0))
+            {
                 expect_rows(&shard.id, is_wanted && lost_through > reached)?;
                 gathering.lock().add(&shard.id, &changes, is_wanted);
                 break;

@@ -4,11 +4,21 @@
 //! opened if its record shows no change since: its snapshot is read into a private image. All of it runs on the tenants' threads,
 //! as one tenant, and counts as no use of any shard.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bucket::Bucket;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::try_join_all,
+    stream::{self, FuturesUnordered},
+};
 use host::Host;
 use pages::{Head, Held, Image, OnMiss, PageError};
 use protocol::{GroupId, Log, ShardId, Ticket, Timestamp, keys};
@@ -30,9 +40,13 @@ use crate::{
     shared::{Context, Shared},
 };
 
-/// For all scans together. Their product bounds the private images.
-const GROUPS_AT_ONCE: usize = 16;
+/// For all scans together. A closed database waits about 150 ms for the slowest manifest and page of its batch, so this
+/// reads over 3,000 a second, and eight nodes a million in 40 s.
+const IMAGES_AT_ONCE: usize = 512;
+/// They share one turn on a thread.
 const SHARDS_AT_ONCE: usize = 16;
+/// For each scan. It is enough to use all the images with eight databases in a group.
+const GROUPS_AT_ONCE: usize = 64;
 /// No group is begun later than this, so that little is lost with a node.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// After this many fetches a read waits for its pages on its thread, since starting again each time would be quadratic.
@@ -74,7 +88,7 @@ pub struct Scanner {
     prover: Arc<Prover>,
     shards: Arc<Shards>,
     past: Arc<Past>,
-    turns: Semaphore,
+    images: Semaphore,
     /// For our gateway: every group that had a database at a moment, or before.
     pub listed: parking_lot::Mutex<Option<(Timestamp, Arc<[GroupId]>)>>,
 }
@@ -161,7 +175,7 @@ impl Scanner {
             prover: prover.clone(),
             shards: shards.clone(),
             past: past.clone(),
-            turns: Semaphore::new(GROUPS_AT_ONCE),
+            images: Semaphore::new(IMAGES_AT_ONCE),
             listed: Default::default(),
         }
     }
@@ -173,11 +187,14 @@ impl Scanner {
         let proof = self.prover.settle(Ticket { gate: self.log.confirm(), depends_on: None }, false).await?;
         let (scan, ends) = (&scan, self.host.now() + ANSWER_WITHIN);
         let (pile, matches) = (&Pile::new(&self.shared, scan), &scan.gather.matcher());
+        // However long it has queued behind other scans, it reads one group.
+        let has_begun = &AtomicBool::new(false);
+        let may_begin = &|| !has_begun.swap(true, Relaxed) || self.host.now() <= ends;
         let miss = |(id, resolve)| async move {
             if self.host.now() > ends {
                 return Ok(vec![(id, None)]);
             }
-            match self.read_group(id, resolve, scan, matches).await {
+            match self.read_group(id, resolve, scan, matches, may_begin).await {
                 // If this fails, so does the whole answer.
                 Ok(rows) => pile.add(&rows).await.map(|()| Vec::new()),
                 Err(Refusal::Elsewhere(holder)) => Ok(vec![(id, Some(holder))]),
@@ -185,8 +202,7 @@ impl Scanner {
                 Err(refusal) => Err(refusal),
             }
         };
-        // Most of those that wait are being claimed.
-        let missed = stream::iter(groups).map(miss).buffer_unordered(2 * GROUPS_AT_ONCE).try_concat().await?;
+        let missed = stream::iter(groups).map(miss).buffer_unordered(GROUPS_AT_ONCE).try_concat().await?;
         Ok(Reply::Scanned(proof.covers(Box::new(Scanned { rows: pile.take().await?, missed }))))
     }
 
@@ -196,6 +212,7 @@ impl Scanner {
         resolve: bool,
         scan: &Arc<Scan>,
         matches: &impl Fn(&str) -> bool,
+        may_begin: &impl Fn() -> bool,
     ) -> Result<Bytes, Refusal> {
         let group = self.shards.hold(id, resolve, &self.bucket).await?;
         let mut names = {
@@ -209,8 +226,12 @@ impl Scanner {
             };
             names = at_length(&self.shared, scan, sift).await?;
         }
-        let (_turn, pile) = (self.turns.acquire().await, Pile::new(&self.shared, scan));
-        for names in names.chunks(SHARDS_AT_ONCE) {
+        let (pile, group, names) = (&Pile::new(&self.shared, scan), &group, &names);
+        // They queue together, so a group ends soon after it has begun.
+        let read_batch = |first: usize| async move {
+            let names = &names[first..names.len().min(first + SHARDS_AT_ONCE)];
+            let _images = self.images.acquire_many(names.len() as u32).await;
+            (first > 0 || may_begin()).then_some(()).ok_or(Cause::Overloaded)?;
             let mut found = Vec::new();
             {
                 let state = group.state.lock();
@@ -225,8 +246,10 @@ impl Scanner {
                     }
                 }
             }
-            self.read(try_join_all(found).await?, scan, &pile).await?;
-        }
+            self.read(try_join_all(found).await?, scan, pile).await
+        };
+        let batches = FuturesUnordered::from_iter((0..names.len()).step_by(SHARDS_AT_ONCE).map(read_batch));
+        batches.try_collect::<()>().await?;
         pile.take().await
     }
 

@@ -34,7 +34,7 @@ use crate::{
     rpc::{
         claims::Claims,
         deadline::Deadline,
-        message::{Early, Footing, Notice, Reply, Request, Reveal, Task},
+        message::{Early, Notice, Reply, Request, Reveal, StartPoint, Task},
         peers::Peers,
         plan::{Anchor, Claim, Goal, Part, Plan, Results, Token},
         refusal::{Cause, Refusal},
@@ -257,7 +257,11 @@ impl JointSnapshots {
     ) -> Result<(Proven<Results>, (Token, Anchor)), Refusal> {
         let reveal = Reveal { early: Early::Nothing, when_settled: true };
         match self
-            .ask(part, Task::Step { part: part.clone(), pin, footing: Footing::Pinned, reveal }, cancel)
+            .ask(
+                part,
+                Task::Step { part: part.clone(), pin, start_point: StartPoint::Pinned, reveal },
+                cancel,
+            )
             .await
         {
             Ok(Reply::Anchored(results, anchors)) if anchors.len() == 1 => Ok((results, anchors[0])),

@@ -27,7 +27,7 @@ use crate::{
     health::Health,
     proof::{Counts, Proof, Prover},
     rpc::{
-        message::{Early, Footing, Reply, Reveal},
+        message::{Early, Reply, Reveal, StartPoint},
         plan::{Claim, Goal, Part, Token},
         refusal::{Cause, Refusal},
     },
@@ -129,7 +129,7 @@ impl Overlays {
         shard: &Shard,
         part: &Arc<Part>,
         token: Token,
-        footing: Footing,
+        start_point: StartPoint,
         reveal: Reveal,
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
@@ -138,7 +138,7 @@ impl Overlays {
         }
         let waits = || shard.row_locks.get().map_or(0, |locks| locks.waits());
         let before = waits();
-        let reply = self.run_step(shard, part, token, footing, reveal, cancel).await;
+        let reply = self.run_step(shard, part, token, start_point, reveal, cancel).await;
         reply.map_err(|refusal| if waits() == before { refusal } else { refusal.after_a_wait() })
     }
 
@@ -147,16 +147,17 @@ impl Overlays {
         shard: &Shard,
         part: &Arc<Part>,
         token: Token,
-        footing: Footing,
+        start_point: StartPoint,
         reveal: Reveal,
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
         let is_provisional = reveal.early == Early::Anything;
         // A count must hold on the tip when it commits, and so must a provisional answer.
-        let needs_tip =
-            is_provisional || footing == Footing::Newest || part.statements.iter().all(Statement::may_write);
+        let needs_tip = is_provisional
+            || start_point == StartPoint::Newest
+            || part.statements.iter().all(Statement::may_write);
         let (is_new, mut locks) =
-            (matches!(footing, Footing::Tip | Footing::Newest), shard.row_locks_of(part));
+            (matches!(start_point, StartPoint::Tip | StartPoint::Newest), shard.row_locks_of(part));
         let mut arrival = Arrival { newest: shard.state.lock().history.newest(), durable: None };
         if is_new && !needs_tip && reveal.when_settled {
             let durable = shard.readable(self.host.now(), self.shared.clock.ordered())?;
@@ -168,7 +169,7 @@ impl Overlays {
             runs.next().ok_or(Cause::Conflict)?;
             let on = |version| self.pins.make(shard, version, Basis::Nothing, part.claim);
             let is_interrupted = locks.as_ref().is_some_and(|it| it.is_interrupted.load(SeqCst));
-            let checks_all = footing == Footing::Overlay || is_interrupted && newer.is_none();
+            let checks_all = start_point == StartPoint::Overlay || is_interrupted && newer.is_none();
             let mut pin = match newer.take() {
                 Some(version) => on(version),
                 None if !is_new => self.pins.get(token, shard)?,
@@ -190,7 +191,7 @@ impl Overlays {
             }
             let Some((image, mut ran)) = self
                 .health
-                .unless_canceled(cancel, pin!(self.run(shard, part, &pin, footing, &refused)))
+                .unless_canceled(cancel, pin!(self.run(shard, part, &pin, start_point, &refused)))
                 .await?
             else {
                 return Ok(Reply::Forgotten);
@@ -198,7 +199,8 @@ impl Overlays {
             // A step that is to run on a joint snapshot waits only once that has turned out to be necessary.
             let is_told_here =
                 reveal.when_settled || ran.results.answers.iter().all(sql::Answer::is_nonzero_count);
-            let may_wait = footing == Footing::Newest || footing != Footing::Pinned && is_told_here;
+            let may_wait =
+                start_point == StartPoint::Newest || start_point != StartPoint::Pinned && is_told_here;
             let taken = self
                 .health
                 .unless_canceled(
@@ -232,27 +234,29 @@ impl Overlays {
             return Ok(Reply::Withheld);
         }
         // Any other may yet be withheld, and its joint snapshot must then be checked.
-        if ran.short.is_some() || reveal.when_settled || footing == Footing::Newest {
+        if ran.short.is_some() || reveal.when_settled || start_point == StartPoint::Newest {
             pin.locks.iter().for_each(|holder| holder.is_interrupted.store(ran.short.is_some(), SeqCst));
         }
         if let Some(short) = ran.short {
             if let (Some(holder), Some(claim)) = (pin.locks, part.claim) {
-                self.pins.bequests.keep(shard, claim, holder);
+                self.pins.lock_transfers.keep(shard, claim, holder);
             }
             // A `setval` is never undone, so its argument must come from a version that is confirmed.
-            if short.shortage.sets() && footing == Footing::Newest {
+            if short.shortage.sets() && start_point == StartPoint::Newest {
                 let ticket = self.prover.ticket(&pin.base, Reads::Confirmed);
                 Box::pin(self.health.unless_canceled(cancel, self.prover.settle(ticket, false))).await?;
             }
             return Err((*short).into());
         }
         // A step that only takes the locks for a joint snapshot needs them all until then.
-        if let Some(holder) = pin.locks.as_ref().filter(|_| reveal.when_settled || footing != Footing::Newest)
+        if let Some(holder) =
+            pin.locks.as_ref().filter(|_| reveal.when_settled || start_point != StartPoint::Newest)
         {
             locks::release_undone(holder, part.course.steps, &ran);
         }
         locks::abridge(&mut ran);
-        if let Some(holder) = pin.locks.as_ref().filter(|_| reveal.when_settled || footing != Footing::Newest)
+        if let Some(holder) =
+            pin.locks.as_ref().filter(|_| reveal.when_settled || start_point != StartPoint::Newest)
         {
             holder.report_waits(part);
         }
@@ -278,7 +282,7 @@ impl Overlays {
             }
             (None, Ok(counts)) if reveal.early == Early::Counts => Reply::Early(counts, pin.anchor()),
             // The pin is wanted for its locks, and the joint snapshot that follows must hold its version.
-            (None, _) if !reveal.when_settled && footing == Footing::Newest => {
+            (None, _) if !reveal.when_settled && start_point == StartPoint::Newest => {
                 let in_effect =
                     self.health.within_deadline(self.joint_snapshots.await_effect(shard, pin.base.clone()));
                 Box::pin(self.health.unless_canceled(cancel, async { Ok(in_effect.await??) })).await?;
@@ -316,21 +320,21 @@ impl Overlays {
         shard: &Shard,
         part: &Arc<Part>,
         pin: &Pin,
-        footing: Footing,
+        start_point: StartPoint,
         refused: &[Wanted],
     ) -> Result<Option<(Image, Ran)>, Refusal> {
-        let from = if footing == Footing::Overlay { part.course.from } else { 0 };
+        let from = if start_point == StartPoint::Overlay { part.course.from } else { 0 };
         let Some(mut image) = pin.overlay.after(from, &pin.base.state).cloned() else {
             return Ok(None);
         };
-        if footing == Footing::Overlay && from != part.course.steps {
+        if start_point == StartPoint::Overlay && from != part.course.steps {
             let restored =
                 Box::pin(self.runner.keep_drawn(shard, &image, &pin.overlay.drawn, usize::MAX)).await?;
             image = restored.map_or(image, |change| change.image);
         }
         let mut effort = windows::effort_on(pin, part);
         (effort.refused, effort.locks_first) = (refused.to_vec(), true);
-        if matches!(footing, Footing::Overlay | Footing::Pinned) && rights::may_be_bound(part) {
+        if matches!(start_point, StartPoint::Overlay | StartPoint::Pinned) && rights::may_be_bound(part) {
             effort.rights_change = Box::pin(self.rights_change(shard, part, pin)).await?;
         }
         pin.reader.tenant.get_or_init(|| part.tenant().clone());

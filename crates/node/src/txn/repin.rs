@@ -66,7 +66,8 @@ impl Repinning<'_> {
             pin.overlay = Overlay::after_reads(&pin.base.state, part.course.from);
         }
         self.pins.insert(token, pin);
-        part.interactive.inspect(|&transaction| self.pins.bequests.forget(transaction, Some(&shard.id)));
+        part.interactive
+            .inspect(|&transaction| self.pins.lock_transfers.forget(transaction, Some(&shard.id)));
         Ok(Reply::Done)
     }
 }

@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 pub use patched::Patched;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use self::comparison::Comparison;
 use crate::{
@@ -41,8 +41,9 @@ const SHORT_PATCH_BYTES: usize = 64;
 /// An empty range, which no comparison gives.
 const LEFT_OUT: [u8; RANGE_PREFIX] = [0; RANGE_PREFIX];
 
+/// This library finds the processor's widest instructions as it runs. The one that hashes our short keys would use SSE2.
 fn checksum(bytes: &[u8]) -> u32 {
-    xxh3_64(bytes) as u32
+    XxHash3_64::oneshot(bytes) as u32
 }
 
 /// A delta that has yet to be logged or [staged](crate::Staging). One that is large enough to be staged may leave out

@@ -129,3 +129,12 @@ fn the_header_has_no_moves() {
     encoder.patch(HEADER, 0, |bytes| push_range(bytes, MOVES, &[0; 6]));
     assert!(Delta::parse(&encoder.finish()).is_none());
 }
+
+#[test]
+fn checksums_are_those_that_every_format_has_stored() {
+    let mut page = [0; PAGE_SIZE];
+    StdRng::seed_from_u64(1).fill(&mut page);
+    for bytes in [&page[..HEADER_SIZE], &page] {
+        assert_eq!(checksum(bytes), xxhash_rust::xxh3::xxh3_64(bytes) as u32);
+    }
+}

@@ -29,13 +29,16 @@ pub(super) const LONGEST_VOTE_DEADLINE: Duration = Duration::from_secs(6);
 /// A node keeps its lease while its requests take up to 400 ms, and a vote can need three of them in a row: an upload,
 /// the log's last write and its own.
 const DEADLINE_OF_SLOW_VOTERS: Duration = Duration::from_millis(1500);
+/// At the fastest clock that we allow for, the longest deadline is then about that of slow voters.
+const MOST_STRETCH: u32 = 4;
 /// They take about half a millisecond, most of it to free old versions.
 const CALLBACKS_AT_ONCE: usize = 64;
 
 /// The vote deadline while peers are prompt: time for the gap before a batch, and for a few retried PUTs.
 pub(super) fn vote_deadline(bucket: &Bucket) -> Duration {
     // A vote may take several requests in a row. While they are failing, it needs the time to repeat each.
-    (usual_deadline(bucket) * if bucket.needs_retries() { 5 } else { 1 }).min(LONGEST_VOTE_DEADLINE)
+    let usual = usual_deadline(bucket);
+    if bucket.needs_retries() { (5 * usual).min(LONGEST_VOTE_DEADLINE).max(usual) } else { usual }
 }
 
 /// After an overload, the usual estimate stays high for a hundred requests, and the mean for only a few.
@@ -44,7 +47,13 @@ pub(super) fn present_round_trip(bucket: &Bucket) -> Duration {
 }
 
 fn usual_deadline(bucket: &Bucket) -> Duration {
-    (present_round_trip(bucket) * 6 + bucket.fair_gap() * 3).clamp(VOTE_TIME, LONGEST_VOTE_DEADLINE)
+    let wanted = (present_round_trip(bucket) * 6 + bucket.fair_gap() * 3).max(VOTE_TIME);
+    // By a clock that races, the longest is over within a short queue at the bucket, and the aborted payments would keep that
+    // queue long. A slow clock at the bucket looks the same, so nothing is stretched that is within the cap.
+    if wanted < LONGEST_VOTE_DEADLINE {
+        return wanted;
+    }
+    LONGEST_VOTE_DEADLINE * bucket.clock_speed().min(MOST_STRETCH)
 }
 
 /// A handle on a transaction's decision, which may not be known yet.
@@ -213,6 +222,11 @@ impl Decisions {
     /// that node from holding up the others goes by this.
     fn prompt_deadline(&self) -> Duration {
         usual_deadline(&self.bucket).max(3 * *self.peer_patience.lock())
+    }
+
+    /// The bucket's round trip, which unlike its usual estimate falls soon after an overload.
+    pub fn present_round_trip(&self) -> Duration {
+        present_round_trip(&self.bucket)
     }
 
     /// How far a voter's own log may lag.

@@ -113,7 +113,14 @@ impl Roster {
 
     /// Whether so many nodes are dead that the whole cluster is probably being restarted.
     pub fn is_restarting(&self) -> bool {
-        self.gone.len() >= MANY_DEAD && 2 * self.gone.len() > self.live.len()
+        self.is_restarting_without(|_| false)
+    }
+
+    /// The same, if some of the living should turn out to be dead.
+    pub fn is_restarting_without(&self, is_missing: impl Fn(IncarnationId) -> bool) -> bool {
+        let missing = self.live.keys().filter(|&&node| is_missing(node)).count();
+        let dead = self.gone.len() + missing;
+        dead >= MANY_DEAD && 2 * dead > self.live.len() - missing
     }
 
     /// The node that should recover a dead node's log, and later collect it. In a mass restart that is its own

@@ -95,6 +95,11 @@ impl SealedLog {
             .chain(unread)
     }
 
+    /// About how much of it a takeover of each shard must read.
+    pub fn bytes_by_shard(&self) -> impl Iterator<Item = (&ShardId, u64)> {
+        self.chunks.iter().map(|(shard, chunks)| (shard, chunks.iter().map(|chunk| chunk.length).sum()))
+    }
+
     /// The snapshot for whose sake the log has dropped entries of `shard`. A later one will do as well.
     pub(crate) fn holding(&self, shard: &ShardId) -> Option<(Holding, Option<Summary>)> {
         Some((*self.holdings.get(shard)?, self.summaries.get(shard).copied()))

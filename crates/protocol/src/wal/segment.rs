@@ -46,7 +46,7 @@ pub(crate) struct SegmentName {
 pub(crate) struct Chunk {
     pub segment: u64,
     offset: u64,
-    length: u64,
+    pub length: u64,
     pub last: Version,
 }
 

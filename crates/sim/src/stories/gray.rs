@@ -341,6 +341,9 @@ pub async fn an_upload_is_lost_after_a_stall(cluster: &Cluster) -> Step {
 
 /// The same, for the successor that has to fetch those megabytes.
 pub async fn a_download_is_lost_after_a_stall(cluster: &Cluster) -> Step {
+    // The others go long before, since a restart of the whole cluster would open both databases at once.
+    cluster.machines().skip(1).for_each(|node| cluster.kill(node));
+    cluster.sleep(secs(120)).await;
     create_blobs(cluster).await?;
     commit(cluster, 0, &insert(cluster, 0, 6000)).await?;
     commit(cluster, 0, &insert(cluster, 1, 100)).await?;

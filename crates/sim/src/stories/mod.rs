@@ -56,6 +56,7 @@ mod pins;
 mod provisional;
 mod reach;
 mod reads;
+mod references;
 mod reruns;
 mod revokes;
 mod rewinds;
@@ -112,6 +113,7 @@ pub static STORIES: &[Story] = &stories![
     joins::storm_of_sums in joins::prepare_for_sums,
     joins::a_sum_opens_only_the_databases_that_have_changed_since in joins::prepare_to_close,
     joins::a_table_appears_before_a_statement_that_passed_it_over in |_| {},
+    references::storm_of_references in |_| {},
     sharing::storm_of_shared_reads in |_| {},
     sharing::storm_of_rates in |_| {},
     sharing::a_shared_database_changes_beside_a_slow_log in trio_of_owners,
@@ -166,6 +168,7 @@ pub static STORIES: &[Story] = &stories![
     standbys::a_follower_sleeps_through_the_promotion in copies::keeping_everything,
     standbys::a_standby_is_read_long_after_its_last_window in copies::keeping_everything,
     standbys::a_sleeper_creates_a_window_that_was_deleted in copies::keeping_everything,
+    standbys::a_shipper_catches_up_in_slices in standbys::prepare_many_snapshots,
     standbys::a_standby_changes_no_page_itself in standbys::prepare_slow_purges,
     standbys::a_slot_follows_to_the_standby in copies::keeping_everything,
     standbys::a_dropped_database_leaves_the_standby in copies::keeping_everything,
@@ -346,6 +349,7 @@ pub static STORIES: &[Story] = &stories![
     provisional::an_error_is_never_provisional in watched_trio,
     provisional::a_search_for_free_rows_is_never_provisional in watched_trio,
     provisional::a_right_is_never_provisional in watched_trio,
+    provisional::a_lent_row_is_never_provisional in watched_trio,
     provisional::a_setval_is_never_provisional in watched_trio,
     provisional::a_deposed_owner_is_asked_provisionally_after_a_revoke in watched_trio,
     reads::storm_with_leased_reads in |setup| setup.reads = front::Reads::Leased,

@@ -193,6 +193,22 @@ pub async fn a_right_is_never_provisional(cluster: &Cluster) -> Step {
     must_not_hear(cluster, schema, write, "SET LOCAL ROLE clerk; TABLE a.t", answer).await
 }
 
+/// The role may read no row of `t` by itself, and the write would have let one through to it.
+pub async fn a_lent_row_is_never_provisional(cluster: &Cluster) -> Step {
+    let view = format!(
+        "{OPEN}; CREATE VIEW a.own AS SELECT n FROM a.t WHERE current_user || n = 'clerk2'; GRANT SELECT ON a.own TO clerk"
+    );
+    let function = format!(
+        "{OPEN}; SET LOCAL search_path = a; CREATE FUNCTION own() RETURNS SETOF int LANGUAGE sql STABLE SECURITY DEFINER \
+         SET search_path = a AS 'SELECT n FROM t WHERE n = 2'"
+    );
+    let (schema, request) = cluster.dice.pick(&[
+        (&view, "SET LOCAL ROLE clerk; TABLE a.own"),
+        (&function, "SET LOCAL ROLE clerk; SELECT * FROM a.own()"),
+    ]);
+    must_not_hear(cluster, schema, WRITE, request, "2").await
+}
+
 /// Its argument comes from half a payment.
 pub async fn a_setval_is_never_provisional(cluster: &Cluster) -> Step {
     let [_, other] = create(cluster, "").await?;

@@ -24,8 +24,11 @@ pub fn prepare_to_count(setup: &mut Setup) {
     setup.node.snapshot_after = secs(20);
 }
 
-/// Three databases have snapshots, and changes since. All nodes restart with empty caches and new ids.
+/// Three databases have snapshots, and changes since. Their owner dies, and all nodes start with empty caches and new ids.
 pub async fn first_answers_take_few_round_trips(cluster: &Cluster) -> Step {
+    // If all died together, the databases would be opened before anyone asked.
+    cluster.machines().skip(1).for_each(|node| cluster.kill(node));
+    cluster.sleep(secs(120)).await;
     let ask = async |sql: &str| {
         let mut connection = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
         let (began, read_before) = (cluster.world.now(), cluster.bucket.bytes_read());
@@ -58,9 +61,10 @@ pub async fn first_answers_take_few_round_trips(cluster: &Cluster) -> Step {
         "a first read took {read_trips} round trips and {read_bytes} bytes, and a first payment {payment_trips} and {payment_bytes}"
     );
     tracing::info!("{counts}");
-    match read_trips <= FIRST_READ_TRIPS
+    // An open database would answer a read in one round trip, and a payment in two.
+    match (2..=FIRST_READ_TRIPS).contains(&read_trips)
         && read_bytes <= FIRST_READ_BYTES
-        && payment_trips <= FIRST_PAYMENT_TRIPS
+        && (3..=FIRST_PAYMENT_TRIPS).contains(&payment_trips)
     {
         true => Ok(()),
         false => Err(Halt::Wrong(counts)),

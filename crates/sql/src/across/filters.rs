@@ -194,6 +194,9 @@ pub fn is_portable(expr: &Expr) -> bool {
         | Like { .. }
         | ILike { .. }
         | Extract { .. }
+        | Floor { .. }
+        | Ceil { .. }
+        | Position { .. }
         | AtTimeZone { .. }
         | Substring { .. }
         | Trim { .. } => true,

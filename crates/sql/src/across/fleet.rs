@@ -3,7 +3,7 @@
 //! The catalog keeps it as a view without a query. A statement that reads one is [split](super::Spread) like any other, and
 //! its part becomes a [`Gather`], which each owner carries out on its own databases.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use bytes::Bytes;
 use pages::Image;
@@ -12,7 +12,7 @@ use values::{Result, SqlError, Type, Typmod, fail, quote_identifier as quote};
 
 use super::header::{Attribute, Header};
 use crate::{
-    ALWAYS_THERE, Answer, Argument, Arguments, Engine, PUBLIC, RunOptions, Statement, Stop,
+    ALWAYS_THERE, Answer, Argument, Arguments, Column, Command, Engine, PUBLIC, RunOptions, Statement, Stop,
     catalog::{Catalog, Name, Relation, View},
     feed::Patterns,
 };
@@ -47,6 +47,8 @@ pub struct Gather {
     /// Makes fewer rows of several parts', or of its own. Any may stand for those that it was made of.
     pub merge: Option<Statement>,
     pub most_bytes: usize,
+    /// The part is a client's own query, and each database gives one row: its name, and its whole answer as JSON.
+    pub keeps_answers: bool,
 }
 
 /// Only a session can read one, so this becomes a question if that may be asked.
@@ -179,7 +181,28 @@ fn over(engine: &Engine, statement: &Statement, rows: &[u8], options: &RunOption
     answer(engine, &Image::empty(), &given(statement, Type::Bytea, rows), &options)
 }
 
+/// An array of arrays of text, of which the first has the columns' names.
+fn as_json(answer: &Answer) -> Vec<u8> {
+    let names = answer.columns.iter().flat_map(|all| all.iter()).map(|it| Some(Cow::from(&*it.name)));
+    let rows = answer.rows().map(|row| row.fields().map(|it| it.map(String::from_utf8_lossy)).collect());
+    let all = Vec::<Vec<_>>::from_iter([names.collect()].into_iter().chain(rows));
+    serde_json::to_vec(&all).expect("text serializes")
+}
+
+impl Answer {
+    /// Of the rows that were gathered with [`Gather::keeps_answers`].
+    pub fn of_each(rows: Bytes) -> Self {
+        let all =
+            Self { rows, columns: Some(Gather::columns_of_each()), ..Self::counted(Command::Select, 0) };
+        Self { count: all.rows().count() as u64, ..all }
+    }
+}
+
 impl Gather {
+    pub fn columns_of_each() -> Arc<[Column]> {
+        ["database", "answer"].map(|name| Column::new(name, Type::Text.oid(), -1)).into()
+    }
+
     /// Says whether a name matches.
     pub fn matcher(&self) -> impl Fn(&str) -> bool + use<> {
         let (patterns, except) = (Patterns::new(&self.databases), self.except.clone());
@@ -210,6 +233,13 @@ impl Gather {
     }
 
     pub fn read(&self, engine: &Engine, image: &Image, options: &RunOptions) -> Result<Bytes, Stop> {
+        if self.keeps_answers {
+            let seed = self.part.seed ^ crate::asking::hash(options.database);
+            let secret = *blake3::keyed_hash(&self.part.secret, options.database.as_bytes()).as_bytes();
+            let answer = answer(engine, image, &Statement { seed, secret, ..self.part.clone() }, options)?;
+            let fields = [Some(options.database.into()), Some(as_json(&answer))];
+            return Ok(Answer::one_row(Command::Select, Arc::default(), &fields).rows);
+        }
         let part = given(&self.part, Type::Name, options.database.as_bytes());
         answer(engine, image, &part, options).map(|answer| answer.rows)
     }

@@ -21,23 +21,28 @@
 //! | `part`, `known` | Write a part down, and keep it for the next such statement |
 //! | `fleet` | Makes one table of many databases' |
 //! | `shared` | Marks a database as shared, and a rest as having gone by a copy of it |
+//! | `keys`, `referring` | Keep a foreign key to another database, and declare one |
 //! | `rows` | Packs those rows, and unpacks them at home |
 
 mod columns;
 mod filters;
 pub(crate) mod fleet;
 pub(crate) mod header;
+pub(crate) mod keys;
 mod known;
 mod part;
 mod reduce;
+mod referring;
 pub(crate) mod rows;
 pub(crate) mod shared;
 mod split;
 
 pub use fleet::Gather;
 pub use header::{Attribute, Header};
+pub use keys::{KeyWork, MissingKeys, Referenced};
 pub use known::KnownParts;
 pub use part::{Excerpt, OfFleet, Part};
+pub use referring::{Reference, Referring};
 pub use rows::{MAX_BROUGHT_BYTES, brings_too_much};
 pub use shared::{CopyRead, MAX_SHARED_BYTES, SHARED};
 pub use split::{LookUp, Place, Split, Spread};

@@ -55,7 +55,7 @@ impl Place {
     }
 
     /// What the client would write before a name to mean this schema of this database.
-    fn qualifier(&self, database: &str, schema: Option<&str>) -> String {
+    pub(super) fn qualifier(&self, database: &str, schema: Option<&str>) -> String {
         let is_own = *database == *self.own;
         match schema {
             None => String::new(),
@@ -68,7 +68,7 @@ impl Place {
     }
 
     /// Where a table may be, in order, and what it would be called there.
-    fn candidates(&self, table: &Mention) -> Vec<(Arc<str>, Name)> {
+    pub(super) fn candidates(&self, table: &Mention) -> Vec<(Arc<str>, Name)> {
         let called = |schema| Name { schema, name: table.name.clone() };
         let schema = (!self.sees_schemas).then(|| PUBLIC.into());
         match self.qualified(&table.qualifiers) {
@@ -191,6 +191,15 @@ fn with_qualifier(template: &str, database: &str) -> Result<String> {
     Ok(replaced(template, own.map(|it| (it.span.start..it.span.start, quote(database) + ".")).collect()))
 }
 
+/// Its template, without any EXPLAIN, and with the databases' names put back.
+pub(super) fn with_all_names(query: &Query) -> Result<String> {
+    let (_, text) = query.with_databases();
+    match &query.names.qualifier {
+        Some(database) if query.names.spelt.is_none() => with_qualifier(&text, database),
+        _ => Ok(text),
+    }
+}
+
 impl Spread {
     /// `arguments` is how many its statement has, literals included.
     pub fn new(query: &Query, arguments: usize, place: Place) -> Result<Self> {
@@ -199,10 +208,7 @@ impl Spread {
             text.to_ascii_lowercase().contains(BROUGHT),
             "a name that begins with pg_brought_",
         )])?;
-        let text = match &query.names.qualifier {
-            Some(database) if query.names.spelt.is_none() => with_qualifier(&text, database)?,
-            _ => text,
-        };
+        let text = with_all_names(query)?;
         let tokens = tokens_of(&text)?;
         let mentions = scan::mentions(&text, &tokens, place.sees_schemas)?;
         let is_ours = |it: &Mention| !it.qualifiers.last().is_some_and(|schema| is_system_schema(schema));

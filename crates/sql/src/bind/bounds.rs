@@ -37,7 +37,16 @@ impl Binder<'_> {
                 && other.ty.holds_moments()
                 && self.may_look_up(column, other)
         };
-        if !filters || self.inline_literals || !is_column(column) || !(is_fixed(other) || is_range()) {
+        let is_indexed = || {
+            name == "~~"
+                && !column.sql.contains("COLLATE")
+                && self.joins.entries.iter().any(|it| self.is_indexed(it, column))
+        };
+        if !filters
+            || self.inline_literals
+            || !(is_column(column) || is_indexed())
+            || !(is_fixed(other) || is_range())
+        {
             return Vec::new();
         }
         let bound = |builtin, flags: &[bool]| {

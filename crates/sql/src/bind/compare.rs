@@ -12,6 +12,7 @@ use super::{
     coerce::{call_arguments, types},
     constants::folded,
     expression::{boolean, connect, in_turn, negate},
+    few::{Extent, FEW, Probe},
     join,
     scope::Clause,
     string,
@@ -304,6 +305,11 @@ impl Binder<'_> {
     fn in_subquery(&mut self, operand: Vec<Typed>, query: &ast::Query, negated: bool) -> Result<Typed> {
         let (query, runs_once) = self.expression_subquery(query)?;
         self.limited_lists += usize::from(query.is_limited);
+        let is_plain = !(runs_once
+            || query.closed
+            || query.volatility.is_volatile()
+            || most_volatile(&operand).is_volatile());
+        let (extent, written) = (query.extent, query.outputs.first().map(|it| it.value.collated()));
         let mut query = if runs_once { self.shelved_once(query) } else { self.open(query) };
         if query.outputs.len() != operand.len() {
             let problem = if query.outputs.len() > operand.len() { "many" } else { "few" };
@@ -313,7 +319,24 @@ impl Binder<'_> {
         let (operand, outputs) = self.comparable(operand, "=", query.values())?;
         query.set_values(outputs);
         let (row, rows) = (collated_row(&operand), query.sql());
-        let mut test = format!("({row} IN ({rows}))");
+        let mut test = format!("({row} IN ({rows}{}))", if extent == Extent::Few { FEW } else { "" });
+        let is_simple =
+            is_plain && !negated && written == query.outputs.first().map(|it| it.value.collated());
+        if let ([operand], [output], true) = (&operand[..], &query.outputs[..], is_simple) {
+            self.joins.grouped_lists.extend(output.as_grouped_list(&test, operand));
+        }
+        if let (Extent::Searchable { may_be_short }, [operand], true) = (extent, &operand[..], is_simple) {
+            let source = self.new_source();
+            let key = query.outputs[0].value.moved_to(format!("{source}.c0")).collated();
+            let lookup =
+                format!("(EXISTS (SELECT 1 FROM ({rows}) {source} WHERE {key} = {}))", operand.collated());
+            self.joins.probes.push(Probe {
+                list: test.clone(),
+                lookup,
+                operand: operand.clone(),
+                may_be_short,
+            });
+        }
         // To tell false from NULL, SQLite compares a row that it has not found with all the others. Only those with a NULL matter.
         if (negated || ![Clause::WHERE, Clause::JOIN].contains(&self.scope().clause))
             && operand.len() > 1

@@ -114,7 +114,7 @@ impl Binder<'_> {
             let (kind, constraint) = join_kind(join_operator)?;
             let mut lateral = before.clone();
             lateral.overlay(left.clone().barred(kind.keeps_right));
-            let first_on_right = self.joins.entries.len();
+            let (first_on_right, first_of_right) = (self.joins.entries.len(), self.joins.conditions.len());
             let (right_sql, right) = self.factor(relation, &lateral, joining)?;
             let on;
             let (first_condition, first_never_null) =
@@ -136,7 +136,17 @@ impl Binder<'_> {
             let operand = || if at > 0 { format!("({sql})") } else { sql.clone() };
             let (joined, stands) = match (kind.keeps_left, kind.keeps_right) {
                 (false, false) => (None, Stands::InnerJoin),
-                (true, false) => (None, Stands::LeftJoin(joins::alias(&right_sql).into())),
+                (true, false) => {
+                    let unnested = self.unnested(
+                        &right_sql,
+                        &on,
+                        first_on_right..self.joins.entries.len(),
+                        first_of_right,
+                    );
+                    self.joins.unnested.extend(unnested.filter(|_| can_move));
+                    self.joins.left_ons.push((joins::alias(&right_sql).into(), on.clone()));
+                    (None, Stands::LeftJoin(joins::alias(&right_sql).into()))
+                }
                 (false, true) if can_move => (
                     Some(format!("{right_sql} LEFT JOIN {} ON {on}", operand())),
                     Stands::LeftJoin(joins::alias(&operand()).into()),
@@ -358,10 +368,15 @@ impl Binder<'_> {
             && let Some(member) = self.member_named(name)?
         {
             member.references += usize::from(is_row_by_row || !matches!(member.rows, Rows::Inlined(..)));
-            let is_sorted = member.is_sorted;
+            let (is_sorted, keys, may_narrow) =
+                (member.is_sorted, member.keys.clone(), member.narrowings.is_some());
             let (mut fields, rows, outline) =
                 (member.fields.clone(), member.rows.clone(), member.outline.clone());
-            fields.iter_mut().for_each(Field::close_inlets);
+            fields.iter_mut().for_each(if may_narrow {
+                Field::keep_only_group_key
+            } else {
+                Field::close_inlets
+            });
             self.constants.found.extend(outline);
             let behind = Vec::from_iter(fields.iter().map(|field| field.behind.clone()));
             let source = self.new_source();
@@ -384,6 +399,7 @@ impl Binder<'_> {
             }?;
             source.fields.iter_mut().zip(behind).for_each(|(field, behind)| field.behind = behind);
             self.sorted.extend(is_sorted.then(|| joins::alias(&source.sql).into()));
+            self.summaries.extend(keys.map(|keys| (joins::alias(&source.sql).into(), keys)));
             return Ok((source, None));
         }
         if let Some((handles, fields)) = self.transition_table(written)? {
@@ -546,7 +562,12 @@ impl Binder<'_> {
             self.constants.take_outputs(&query, &mut behind);
         }
         show_keys(&locked, &mut query.outputs);
+        let keys = query
+            .keys
+            .take()
+            .filter(|_| is_one_select && scope.references == 0 && !query.volatility.is_volatile());
         let mut source = self.marked_source(query, is_one_select, scope.references > 0, joining);
+        self.summaries.extend(keys.map(|keys| (joins::alias(&source.sql).into(), keys)));
         hide_keys(&mut locked, &mut source.fields);
         self.joins.locked.extend(locked);
         source.fields.iter_mut().zip(behind).for_each(|(field, behind)| field.behind = behind);

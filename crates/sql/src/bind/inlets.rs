@@ -71,6 +71,10 @@ impl Field {
         (self.inlets, self.group_key) = Default::default();
     }
 
+    pub(super) fn keep_only_group_key(&mut self) {
+        self.inlets = Default::default();
+    }
+
     pub(super) fn guard_inlets(&mut self) {
         self.group_key = None;
         self.inlets.all.iter_mut().for_each(|inlet| inlet.is_guarded = true);

@@ -51,6 +51,13 @@ pub struct Joins {
     pub outermost: Option<String>,
     /// No other query, and no other clause, puts a condition on these rows.
     pub is_whole_statement: bool,
+    /// The query has a LIMIT of its own.
+    pub is_limited: bool,
+    /// The alias of each left join's right side, with its ON.
+    pub left_ons: Vec<(String, String)>,
+    pub unnested: Vec<super::left::Unnested>,
+    pub grouped_lists: Vec<super::grouped::GroupedList>,
+    pub probes: Vec<super::few::Probe>,
     /// For each key of a FULL JOIN, the SQL of whichever side is not NULL, and of a plain column that equals it.
     merged_keys: Vec<(String, String)>,
 }
@@ -88,7 +95,7 @@ pub enum Stands {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Lookup {
+pub enum Lookup {
     None,
     /// By another row's value of a category, though they are joined on more.
     Broad,
@@ -261,7 +268,7 @@ impl Binder<'_> {
     }
 
     /// The same for a column, which is found far more quickly.
-    fn begins_index(&self, entry: &Entry, column: &Typed) -> bool {
+    pub(super) fn begins_index(&self, entry: &Entry, column: &Typed) -> bool {
         self.column_of(entry, column).is_some_and(|(table, at)| {
             table.indexes.iter().any(|it| {
                 it.method.is_built()
@@ -284,7 +291,7 @@ impl Binder<'_> {
     }
 
     /// The best that an index does for the entry's equalities.
-    fn lookup(&self, entry: &Entry, joins: &Joins) -> Lookup {
+    pub(super) fn lookup(&self, entry: &Entry, joins: &Joins) -> Lookup {
         let equalities = self.keys_of(entry, joins);
         let has_finer_key = equalities.len() > 1
             && equalities
@@ -406,7 +413,11 @@ impl Binder<'_> {
 
     /// `texts` are the SQL of the FROM and the WHERE that have just been bound.
     pub(super) fn speed_up_joins(&mut self, mut texts: Vec<&mut String>) -> Result<()> {
+        self.unnest_joins(&mut texts)?;
+        self.probe_long_lists(&mut texts)?;
+        self.narrow_grouped_lists(&mut texts)?;
         self.prune_partitions(&mut texts)?;
+        self.narrow_unions(&mut texts);
         self.narrow_barriers(&mut texts)?;
 
         for list in self.second_lists() {

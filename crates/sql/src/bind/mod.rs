@@ -17,6 +17,8 @@ mod compound;
 mod constants;
 mod effects;
 mod expression;
+mod few;
+mod first_rows;
 mod from;
 mod from_json;
 mod function;
@@ -29,6 +31,7 @@ mod inline;
 mod insert;
 mod interpreted;
 mod joins;
+mod left;
 mod locking;
 mod meaning;
 mod merge;
@@ -83,7 +86,7 @@ pub use scope::{Field, Place, STORED};
 pub use system::calls_by_oid;
 pub use trigger::trigger_condition;
 pub use variable::{Taking, conversion};
-pub use volatile::conjuncts;
+pub use volatile::{FENCE, conjuncts};
 pub use write::targets;
 pub use writer::is_one_family;
 
@@ -295,6 +298,10 @@ pub struct Binder<'a> {
     joins: joins::Joins,
     /// The aliases of the entries of any FROM whose rows are [sorted](sorted).
     sorted: Set<String>,
+    /// Those of the subqueries that have [keys](query::Query::keys), with them.
+    summaries: Map<String, Vec<(usize, Type)>>,
+    /// How many members of a WITH are being bound, one inside the other.
+    open_members: usize,
     /// The fields of the rows that have no named type. Such a value has its place here as its modifier.
     shapes: Vec<Vec<(String, crate::objects::Declared)>>,
     /// Every entry of any FROM, if the statement is being explained.
@@ -451,6 +458,8 @@ impl<'a> Binder<'a> {
             named: Vec::new(),
             joins: Default::default(),
             sorted: Set::default(),
+            summaries: Map::default(),
+            open_members: 0,
             shapes: Vec::new(),
             labelled: None,
             types_by_address: None,

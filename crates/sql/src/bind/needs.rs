@@ -6,6 +6,7 @@ use values::Result;
 use super::{Binder, Field, STORED, Typed, target::Target};
 use crate::{
     Command,
+    across::keys,
     define::tree::Upkeep,
     locks::Mode,
     plan::{Then, WriteKind},
@@ -69,6 +70,8 @@ impl<'a> Binder<'a> {
             }
             self.demands.writes_ledger = true;
         }
+        self.demands.writes_keys |=
+            keys::is_stand_in(self.catalog, target.table) || keys::token_of(target.table).is_some();
         let inserted = Vec::from_iter(std::mem::take(&mut self.inserted));
         let (insert, delete) = ((Allowed::INSERT, &inserted[..]), (Allowed::DELETE, &[][..]));
         let changes = match kind {

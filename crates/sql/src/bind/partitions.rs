@@ -147,12 +147,25 @@ impl Binder<'_> {
         Ok(())
     }
 
+    /// The terms of a client's UNION ALL are [looked up](Self::lookups_by_partners) as partitions are.
+    pub(super) fn narrow_unions(&self, texts: &mut [&mut String]) {
+        let is_union =
+            |it: &&Entry| it.table.is_none() && it.sql.starts_with('(') && it.sql.contains(" UNION ALL ");
+        for (old, new) in
+            self.joins.entries.iter().filter(is_union).flat_map(|it| self.lookups_by_partners(it))
+        {
+            texts.iter_mut().for_each(|text| **text = replace_whole(text, &old, &new));
+        }
+    }
+
     /// Under an aggregate or an outer join, SQLite copies all partitions before it joins them. So where an index finds a few
     /// rows of another table, the join's condition also lists their keys, which SQLite takes into each partition.
     fn lookups_by_partners(&self, entry: &Entry) -> Vec<(String, String)> {
         let lookup = |(condition, key, other): (&joins::Condition, &Typed, &Typed)| {
             let keys = self.few_values_of(other)?;
-            (self.is_indexed(entry, key) && condition.sql.ends_with("*/")).then(|| {
+            let may_have_index =
+                entry.table.is_none() && joins::is_column(key) || self.is_indexed(entry, key);
+            (may_have_index && condition.sql.ends_with("*/")).then(|| {
                 (condition.sql.clone(), format!("({} AND {} IN {keys})", condition.sql, key.collated()))
             })
         };

@@ -33,6 +33,9 @@ pub struct Query {
     pub at_most_one_row: bool,
     /// Whether it has an ORDER BY, or hands on the rows of a subquery that has.
     pub is_sorted: bool,
+    /// If it merges rows, the positions and types of the outputs in which any two of its own differ.
+    pub keys: Option<Vec<(usize, Type)>>,
+    pub extent: super::few::Extent,
     /// What it is as an entry of FROM.
     pub kind: Kind,
     /// Whether it has a FOR UPDATE or FOR SHARE.
@@ -56,6 +59,8 @@ impl Query {
             is_limited: false,
             at_most_one_row: false,
             is_sorted: false,
+            keys: None,
+            extent: Default::default(),
             kind: Kind::Merged,
             locks: false,
             guard: None,
@@ -150,6 +155,7 @@ impl Binder<'_> {
             if query.recursive && (query.limit.is_some() || binder.limited_lists > limited_lists) {
                 binder.keep_lazy(outer, &mut members);
             }
+            binder.narrow_members(outer, &mut members);
             binder.common_tables.truncate(outer);
             if !members.is_empty() {
                 if !body.with.is_empty() {
@@ -192,7 +198,9 @@ impl Binder<'_> {
     pub(super) fn query_without_with(&mut self, query: &Clauses) -> Result<Query> {
         self.has_limit |= query.limit.is_some();
         let sorted = match query.body {
-            SetExpr::Select(select) => self.select(select, query.order, &query.locks)?,
+            SetExpr::Select(select) => {
+                self.select(select, query.order, &query.locks, query.limit.is_some())?
+            }
             SetExpr::Table(table) => self.whole_table(table, query.order, &query.locks)?,
             _ if !query.locks.is_empty() => return Err(nothing_to_lock()),
             body if query.order.is_empty() => self.body(body)?,
@@ -241,7 +249,8 @@ impl Binder<'_> {
 
         let offset = offset.or_else(|| query.volatility.is_volatile().then(|| "0".into()));
         query.at_most_one_row |= limit.as_deref() == Some("1");
-        query.rest += &format!(" LIMIT {}", limit.as_deref().unwrap_or("-1"));
+        let limit = limit.as_deref().unwrap_or("-1");
+        query.rest = super::first_rows::with_limit(&query.rest, limit, offset.as_deref()) + " LIMIT " + limit;
         query.rest += &offset.as_ref().map(|offset| format!(" OFFSET {offset}")).unwrap_or_default();
         let query = Query { closed: true, is_limited: true, ..query };
         let is_statement =
@@ -271,7 +280,7 @@ impl Binder<'_> {
 
     fn body_by_kind(&mut self, body: &SetExpr) -> Result<Query> {
         match body {
-            SetExpr::Select(select) => self.select(select, &[], &[]),
+            SetExpr::Select(select) => self.select(select, &[], &[], false),
             SetExpr::Query(query) => self.query(query),
             SetExpr::Values(values) => self.values(values),
             SetExpr::SetOperation { left: _, op: _, set_quantifier: _, right: _ } => {
@@ -293,7 +302,7 @@ impl Binder<'_> {
         let ast::Table { table_name, schema_name } = table;
         let name = join([schema_name, table_name].into_iter().flatten().map(ToString::to_string), ".");
         match &*syntax::query(&format!("SELECT * FROM {name}"))?.body {
-            SetExpr::Select(select) => self.select(select, order, locks),
+            SetExpr::Select(select) => self.select(select, order, locks, false),
             _ => foreign(),
         }
     }

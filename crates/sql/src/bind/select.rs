@@ -7,6 +7,7 @@ use super::{
     Binder, Field, Typed,
     clauses::{RowLock, Select, check_star},
     expression::written_name,
+    few::Extent,
     order::comparable_key,
     query::Query,
     scope::{Clause, Kind, Namespace, Scope, only},
@@ -82,6 +83,7 @@ impl Binder<'_> {
         select: &ast::Select,
         order: &[OrderByExpr],
         locks: &[RowLock],
+        is_limited: bool,
     ) -> Result<Query> {
         let (select, is_outermost) = (Select::of(select)?, std::ptr::eq(select, self.outermost));
         if super::sets::has_sets(select.group_by) {
@@ -93,6 +95,7 @@ impl Binder<'_> {
         }
         let (earlier_reads, outer_joins) = (self.reads.len(), std::mem::take(&mut self.joins));
         (self.joins.clauses, self.joins.is_for_every_row) = (locks.to_vec(), outer_joins.tests_every_row);
+        self.joins.is_limited = is_limited;
         self.joins.is_whole_statement = is_outermost && locks.is_empty() && select.having.is_none();
         let (from, names) = self.sources(select.from, None, Namespace::default())?;
         self.locks_rows |= !locks.is_empty() && self.reads.len() > earlier_reads;
@@ -175,10 +178,39 @@ impl Binder<'_> {
         }
         self.fill_inlets(&mut from, &mut filter)?;
         self.narrow_groups(&mut from)?;
-        let (guard, locked) = (self.guard(&filter), std::mem::take(&mut self.joins.locked));
         let scope = self.scope();
         let (shows_order, generates) =
             (order.is_empty() || scope.aggregated || scope.windowed, scope.generators.is_some());
+        let has_keys = !grouping.is_empty();
+        let (mut order, distinct_on) = self.inlining(matched, |binder| {
+            if let Some(having) = having {
+                let having = binder
+                    .in_clause(Clause::Grouped("HAVING"), |binder| binder.condition(having, "HAVING"))?;
+                grouping += &format!(" HAVING {}", having.tested().sql);
+            }
+            let order = binder.output_order(order, &mut outputs)?;
+            let on = distinct_on.iter().map(|key| binder.output_key(key, &mut outputs, "DISTINCT ON"));
+            let on = on.collect::<Result<Vec<_>>>()?;
+            Ok((order, on))
+        })?;
+        let scope = self.scope();
+        let merges = scope.aggregated
+            || scope.windowed
+            || !group_by.is_empty()
+            || having.is_some()
+            || distinct
+            || !distinct_on.is_empty();
+        if !self.joins.left_ons.is_empty() && self.scope().generators.is_none() {
+            let keys = order.iter().chain(&distinct_on).map(|key| &key.value.sql);
+            let others = Vec::from_iter(keys.chain([&filter, &grouping]));
+            let mut values = Vec::from_iter(outputs.iter_mut().map(|field| &mut field.value.sql));
+            self.drop_summaries(&mut from, &mut values, &others, self.joins.is_limited && !merges)?;
+        }
+        let is_list =
+            self.scopes.len() > 2 && !merges && self.scope().generators.is_none() && !self.is_outline;
+        let extent = if is_list { self.extent(&outputs) } else { Extent::Unknown };
+        let indexed = if merges { self.indexed_outputs(&outputs, &filter) } else { Vec::new() };
+        let (guard, locked) = (self.guard(&filter), std::mem::take(&mut self.joins.locked));
         let is_sorted = shows_order && self.keep_orders(&mut from, &mut filter, generates)?;
         let is_bare = filter.is_empty() && group_by.is_empty() && having.is_none() && distinct_on.is_empty();
         if is_bare && order.is_empty() && self.look_at_ends(&mut outputs) {
@@ -193,6 +225,16 @@ impl Binder<'_> {
             self.enlarge_summaries(&mut from);
         }
         let walked = if order.is_empty() || !group_by.is_empty() || generates { None } else { self.walked() };
+        order.iter_mut().for_each(|key| key.value.nullable &= !never_null.contains(&key.value.sql));
+        if self.joins.is_limited && !merges && !order.is_empty() && self.scope().generators.is_none() {
+            match self.among_first_rows(&from, &filter, &order).filter(|_| idle.is_empty()) {
+                Some(page) => filter = page,
+                None => {
+                    self.begin_with_order(&mut from, &order);
+                    self.prefer_range(&mut order[0]);
+                }
+            }
+        }
         self.joins.is_whole_statement &= !generates;
         self.speed_up_joins(from.iter_mut().chain([&mut filter]).collect())?;
         for skip in locked.iter().filter_map(super::locking::Locked::skip) {
@@ -202,19 +244,6 @@ impl Binder<'_> {
             };
         }
         self.test_before_members(&mut from, select.filter)?;
-        let has_keys = !grouping.is_empty();
-        let (mut order, distinct_on) = self.inlining(matched, |binder| {
-            if let Some(having) = having {
-                let having = binder
-                    .in_clause(Clause::Grouped("HAVING"), |binder| binder.condition(having, "HAVING"))?;
-                grouping += &format!(" HAVING {}", having.tested().sql);
-            }
-            let order = binder.output_order(order, &mut outputs)?;
-            let on = distinct_on.iter().map(|key| binder.output_key(key, &mut outputs, "DISTINCT ON"));
-            let on = on.collect::<Result<Vec<_>>>()?;
-            Ok((order, on))
-        })?;
-        order.iter_mut().for_each(|key| key.value.nullable &= !never_null.contains(&key.value.sql));
         let scope = self.scope();
         let walked =
             walked.filter(|_| !scope.aggregated && !scope.windowed && !distinct && distinct_on.is_empty());
@@ -292,16 +321,30 @@ impl Binder<'_> {
                 && (!grouped || keys.contains(&field.value.sql))
         };
         self.open_inlets(&mut filter, &mut outputs, decides);
-        match (grouped, self.scope().windowed || !distinct_on.is_empty()) {
-            (true, false) => self.open_group_keys(&mut filter, &mut outputs, &keys),
-            (false, false) => self.hand_group_keys_on(&mut outputs),
-            (_, true) => {}
+        let distinct_keys = Vec::from_iter(distinct_on.iter().map(|key| key.value.sql.clone()));
+        match (grouped, self.scope().windowed, &distinct_keys[..]) {
+            (true, false, []) => self.open_group_keys(&mut filter, &mut outputs, &keys, &indexed),
+            (false, false, []) => self.hand_group_keys_on(&mut outputs),
+            (false, false, keys) => self.open_group_keys(&mut filter, &mut outputs, keys, &indexed),
+            (false, true, []) => {
+                self.open_group_keys(&mut filter, &mut outputs, &partition.unwrap_or_default(), &indexed)
+            }
+            _ => {}
         }
+        let output = |key: &String| {
+            outputs.iter().position(|it| it.value.sql == *key).map(|at| (at, outputs[at].value.ty))
+        };
+        let keys = match &distinct_keys[..] {
+            [] if grouped => keys.iter().map(output).collect(),
+            [] => distinct.then(|| outputs.iter().map(|it| it.value.ty).enumerate().collect()),
+            keys => keys.iter().map(output).collect(),
+        };
         let from = if from.is_empty() { String::new() } else { format!(" FROM {}", from.join(", ")) };
         let mut query = Query {
             at_most_one_row,
             is_sorted: is_sorted && !grouped,
             guard,
+            extent,
             volatility: self.volatility,
             ..Query::new(outputs, from + &filter + &grouping)
         };
@@ -312,13 +355,14 @@ impl Binder<'_> {
             single.outputs.pop();
             return Ok(single);
         }
-        self.keeping_keys(Query { distinct, locked, ..query }, |binder, query| {
+        let query = self.keeping_keys(Query { distinct, locked, ..query }, |binder, query| {
             if needs_merging {
                 Ok(binder.merged_in_order(query, order))
             } else {
                 binder.arrange(query, distinct_on, order)
             }
-        })
+        })?;
+        Ok(Query { keys, ..query })
     }
 
     pub(super) fn where_clause(&mut self, condition: Option<&Expr>) -> Result<String> {

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use super::{
     Binder, Field, SQL_BYTES_PER_STEP, Typed,
     barrier::has_barrier,
+    few::FEW,
     join,
     joins::{Condition, Entry, Implied, Joins, alias, aliases, is_column, is_of, reads_a_row, replace_whole},
     volatile::FENCE,
@@ -52,21 +53,26 @@ impl Binder<'_> {
         keys.retain(|(condition, own, _)| is_column(own) && !condition.sql.contains(names::PREFIX));
         let (link, inner, outer) =
             keys.iter().find(|(.., other)| is_column(other) && reads_a_row(&other.sql))?;
-        let (finder, ..) = keys.iter().filter(|_| entry.sql.starts_with('"')).find(|(_, own, other)| {
+        let equality = keys.iter().filter(|_| entry.sql.starts_with('"')).find(|(_, own, other)| {
             matches!(other.direct, Some(Direct::Constant(_) | Direct::Slot(Slot::Argument(_))))
                 && self.is_indexed(entry, own)
                 && (self.joins.is_for_every_row || !self.is_category_of(entry, own))
-        })?;
+        });
+        let finders = match equality {
+            Some((equality, ..)) => vec![equality.sql.clone()],
+            None => self.finder(entry).filter(|it| !it.is_range)?.conditions,
+        };
         let (outer, inner) = (outer.collated(), inner.collated());
         let is_plain = |sql: &&str| {
             is_of(sql, alias(&entry.sql)) && !sql.contains(names::PREFIX) && !sql.contains("SELECT ")
         };
-        let others = self.joins.filters_of(entry).filter(is_plain).filter(|sql| *sql != finder.sql);
-        let own = Vec::from_iter(others.take(MOST_CONDITIONS).chain([&*finder.sql]));
+        let others =
+            self.joins.filters_of(entry).filter(is_plain).filter(|sql| !finders.iter().any(|it| it == sql));
+        let own = Vec::from_iter(others.take(MOST_CONDITIONS).chain(finders.iter().map(String::as_str)));
         let rest = own.iter().fold(filter.replacen(&link.sql, "", 1), |rest, sql| rest.replacen(sql, "", 1));
         let is_all = rest.split([' ', '(', ')']).all(|word| ["", "WHERE", "AND"].contains(&word));
         Some(Implied {
-            sql: format!("({outer} IN (SELECT {inner} FROM {} WHERE {}))", entry.sql, own.join(" AND ")),
+            sql: format!("({outer} IN (SELECT {inner} FROM {} WHERE {}{FEW}))", entry.sql, own.join(" AND ")),
             is_enough: is_all && from == [&*entry.sql] && self.joins.clauses.is_empty(),
         })
     }
@@ -96,44 +102,20 @@ impl Binder<'_> {
             return None;
         }
         own.retain(|it| !may_fail(it));
-        let (from, filter) =
-            (join(entries.iter().map(|it| &it.sql), ", "), join(own.iter().map(|it| &it.sql), " AND "));
+        let finders = entries.iter().filter_map(|it| self.finder(it)).flat_map(|it| it.conditions);
+        let finders = finders.filter(|sql| !own.iter().any(|it| it.sql.contains(sql)));
+        let (from, filter) = (
+            join(entries.iter().map(|it| &it.sql), ", "),
+            join(own.iter().map(|it| it.sql.clone()).chain(finders), " AND "),
+        );
         Some(Implied {
             sql: format!(
-                "({} IN (SELECT {} FROM {from} WHERE {filter}))",
+                "({} IN (SELECT {} FROM {from} WHERE {filter}{FEW}))",
                 outer.collated(),
                 inner.collated()
             ),
             is_enough: false,
         })
-    }
-
-    /// Whether it is a table in which an index finds a few rows, by values that cannot fail.
-    fn is_found(&self, entry: &Entry) -> bool {
-        let is_plain = |sql: &&str| {
-            is_of(sql, alias(&entry.sql)) && !sql.contains(names::PREFIX) && !sql.contains("SELECT ")
-        };
-        let filters = Vec::from_iter(self.joins.filters_of(entry).filter(is_plain));
-        let is_given = |key: &Typed| {
-            let starts = [format!("({} = ", key.collated()), format!("(({} IN (", key.collated())];
-            filters.iter().any(|sql| {
-                starts.iter().any(|start| sql.strip_prefix(start).is_some_and(|rest| !reads_a_row(rest)))
-            })
-        };
-        entry.sql.starts_with('"')
-            && !filters.is_empty()
-            && self
-                .indexes_of(entry)
-                .iter()
-                .any(|(_, keys)| is_given(&keys[0]) && !self.is_category_of(entry, &keys[0]))
-    }
-
-    /// A subquery of all that a column can be in the result, if it is of such a table.
-    pub(super) fn few_values_of(&self, column: &Typed) -> Option<String> {
-        let mut entries =
-            self.joins.entries.iter().filter(|it| is_column(column) && is_of(&column.sql, alias(&it.sql)));
-        let entry = entries.find(|it| self.is_found(it))?;
-        Some(format!("(SELECT {} FROM {} WHERE {})", column.collated(), entry.sql, self.plain_filters(entry)))
     }
 
     /// SQLite looks at the end of an index for one `min` or `max`, but scans for two. So each becomes a subquery.

@@ -7,7 +7,8 @@ use values::{Result, Type};
 
 use super::{
     Binder, SQL_BYTES_PER_STEP, Typed,
-    joins::{alias, replace_whole},
+    joins::{Entry, Lookup, alias, aliases, is_of, replace_whole},
+    order::SortKey,
     volatile::{FENCE, mentioning},
 };
 
@@ -62,6 +63,39 @@ impl Binder<'_> {
         }
         *from = vec![text];
         Ok(true)
+    }
+
+    /// SQLite weighs the plans of a join as if all its rows were wanted. If an index gives only the start of the order, it
+    /// would rather sort them all. So for a page, that index's table becomes the outermost loop, unless another could narrow it.
+    pub(super) fn begin_with_order(&mut self, from: &mut Vec<String>, order: &[SortKey]) {
+        let (joins, first) = (&self.joins, &order[0].value);
+        let Some(entry) = self.entry_of(first).filter(|it| !it.is_nullable && self.begins_index(it, first))
+        else {
+            return;
+        };
+        let own = alias(&entry.sql);
+        let follows = |it: &Entry| {
+            it.sql == entry.sql
+                || joins.filters_of(it).all(|sql| !is_of(sql, alias(&it.sql)))
+                    && self.lookup(it, joins) == Lookup::Narrow
+        };
+        let text = from.join(", ");
+        if order.iter().any(|key| !is_of(&key.value.sql, own))
+            && !self.is_category_of(entry, first)
+            && !self.volatility.is_volatile()
+            && joins.conditions.iter().all(|it| {
+                aliases(&it.sql).iter().all(|name| joins.entries.iter().any(|it| alias(&it.sql) == *name))
+            })
+            && joins.entries.iter().all(|it| it.table.is_some() && it.sql.starts_with('"') && follows(it))
+            && text.matches(&entry.sql).count() == 1
+            && text.find(&entry.sql).is_some_and(|start| can_be_overtaken(&text[..start]))
+        {
+            *from = vec![match text.starts_with(&entry.sql) {
+                true => text.replacen(&entry.sql, &format!("{} CROSS JOIN {ONE_ROW}", entry.sql), 1),
+                false => format!("{} CROSS JOIN {}", entry.sql, replace_whole(&text, &entry.sql, ONE_ROW)),
+            }];
+            self.joins.outermost = Some(own.into());
+        }
     }
 }
 

@@ -178,16 +178,24 @@ impl Binder<'_> {
             self.joins.implied = None;
             let mut condition = if at < conjuncts.len() { bind(self) } else { self.unlisted(bind) }?.tested();
             if !condition.volatility.is_volatile() {
-                if let Expr::Exists { subquery, negated: false } = conjunct
+                if let Expr::Exists { subquery, negated: false } = syntax::unparenthesized(conjunct)
                     && let Some(implied) = self.joins.implied.take().filter(|_| is_lone_select(subquery))
                 {
                     match implied.is_enough && subquery.limit_clause.is_none() {
                         true => condition = boolean(implied.sql),
-                        false => steady.push(boolean(implied.sql)),
+                        false => {
+                            self.note_condition(steady.push_mut(boolean(implied.sql)));
+                            self.joins.conditions.last_mut().expect("it was just noted").searches = true;
+                        }
                     }
                 }
                 self.note_condition(&mut condition);
                 steady.extend(self.implied_predicates());
+                if let Some(column) = self.column_behind_index()
+                    && self.strict_in(conjunct, Some(true))?.contains(&column)
+                {
+                    steady.push(boolean(format!("({column} NOT NULL)")));
+                }
                 if let Some(noted) = self.joins.conditions.last_mut().filter(|it| it.sql.contains("SELECT "))
                 {
                     noted.searches = conjunct.has(|part| match part {

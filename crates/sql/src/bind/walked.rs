@@ -11,7 +11,11 @@ use super::{
     scope::Kind,
     volatile::{FENCE, conjuncts},
 };
-use crate::{catalog::Table, sqlite::draft, syntax::unparenthesized};
+use crate::{
+    catalog::Table,
+    sqlite::{draft, layout},
+    syntax::unparenthesized,
+};
 
 /// The one table of a query that is sorted and limited.
 pub struct Walked<'a> {
@@ -35,6 +39,21 @@ impl<'a> Binder<'a> {
             fixed: self.keys_of(entry, &self.joins).into_iter().map(|(_, key, _)| key.sql.clone()).collect(),
             is_fenced: barrier::has_barrier(entry),
         })
+    }
+
+    /// For a page, SQLite would walk all of a heap by its key, and not sort a range of another index as it does for a clustered table.
+    pub(super) fn prefer_range(&self, first: &mut SortKey) {
+        let is_walked = |entry: &Entry| {
+            let is_key = |(table, at): (&Table, usize)| table.is_heap && layout::locator(table)[0] == at;
+            self.column_of(entry, &first.value).is_some_and(is_key)
+                && self.finder(entry).is_some_and(|it| {
+                    it.is_range && !it.conditions.iter().any(|sql| sql.contains(&first.value.sql))
+                })
+        };
+        if self.joins.entries.iter().any(is_walked) {
+            first.output = None;
+            first.value.sql.insert(0, '+');
+        }
     }
 
     /// The SQL of the columns that a WHERE compares, and so leaves no NULL in. They need no place for NULL in an order.
@@ -67,10 +86,13 @@ impl<'a> Binder<'a> {
             .joins
             .entries
             .iter_mut()
-            .filter(|it| it.table.is_none() && it.is_nullable && it.sql.starts_with('('))
+            .filter(|it| it.table.is_none() && it.is_nullable && it.sql.starts_with(['(', '"']))
         {
             let own = alias(&entry.sql);
-            if entry.sql.contains(" GROUP BY ") && merged.iter().any(|field| is_of(&field.value.sql, own)) {
+            let is_member = entry.sql.starts_with('"') && self.summaries.contains_key(own);
+            if is_member
+                || entry.sql.contains(" GROUP BY ") && merged.iter().any(|field| is_of(&field.value.sql, own))
+            {
                 let larger = format!(
                     "(SELECT {own}.* FROM json_each('[0]') CROSS JOIN json_each('[0]') CROSS JOIN {}) {own}",
                     entry.sql

@@ -72,6 +72,9 @@ pub struct CommonTable {
     /// Whether it reads a row of an outer query.
     pub is_correlated: bool,
     pub is_sorted: bool,
+    pub keys: Option<Vec<(usize, Type)>>,
+    /// The [conditions](super::grouped) that its readers have for it, as replacements of marks. `None` if it takes none.
+    pub narrowings: Option<Vec<(std::rc::Rc<str>, String)>>,
     /// Its constants are alive only where it is read.
     pub outline: Option<Fold>,
 }
@@ -115,6 +118,16 @@ impl Binder<'_> {
                 && let Some(query) = definition.strip_prefix(&format!("{name} AS ("))
             {
                 *definition = format!("{name} AS NOT MATERIALIZED ({query}");
+            }
+        }
+    }
+
+    /// Puts a reader's conditions into each member that has no other reader. The members start at `first`.
+    pub(super) fn narrow_members(&self, first: usize, definitions: &mut [String]) {
+        for (member, definition) in self.common_tables[first..].iter().zip(definitions) {
+            for (mark, narrower) in member.narrowings.iter().flatten().filter(|_| member.references == 1) {
+                account::charge(definition.len() / super::SQL_BYTES_PER_STEP);
+                *definition = definition.replace(&**mark, narrower);
             }
         }
     }
@@ -222,7 +235,10 @@ impl Binder<'_> {
                 (format!("{} {operator} {}", anchor.sql(), step.sql()), false)
             }
             None => {
-                let mut query = self.query(member.whole).and_then(|query| self.resolve_outputs(query))?;
+                self.open_members += 1;
+                let query = self.query(member.whole);
+                self.open_members -= 1;
+                let mut query = self.resolve_outputs(query?)?;
                 self.declare(member, query.outputs.clone(), Rows::None, first)?;
                 self.common_tables.last_mut().expect("it was just declared").is_sorted =
                     query.is_sorted && !query.at_most_one_row;
@@ -235,6 +251,8 @@ impl Binder<'_> {
                     && !member.is_materialized
                     && !query.volatility.is_volatile()
                 {
+                    let declared = self.common_tables.last_mut().expect("it was declared above");
+                    (declared.keys, declared.narrowings) = (query.keys.take(), Some(Vec::new()));
                     query.mark_outputs(number);
                 }
                 (query.sql(), member.is_materialized)
@@ -273,6 +291,8 @@ impl Binder<'_> {
             writes: None,
             is_correlated: false,
             is_sorted: false,
+            keys: None,
+            narrowings: None,
             outline: None,
         });
         Ok(())

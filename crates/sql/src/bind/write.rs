@@ -574,6 +574,9 @@ impl<'a> Binder<'a> {
             binder.narrow_groups(&mut from)?;
             Ok((filter, binder.assignments(&changed, assignments)?))
         })?;
+        // To spare a sort of a list's few rows, SQLite would walk all of the table by its key.
+        let hides_key =
+            self.joins.entries.iter().skip(1).all(|it| it.table.is_none() && !it.sql.contains('"'));
         self.speed_up_joins(from.iter_mut().chain([&mut filter]).collect())?;
         if !conditions.is_empty() {
             conditions.extend(filter.strip_prefix(" WHERE ").map(|own| boolean(format!("({own})"))));
@@ -609,7 +612,8 @@ impl<'a> Binder<'a> {
         if !others.is_empty() && is_stored {
             // A row that joins several times changes once, and SQLite takes all its values from one of them.
             sql += &format!(
-                " GROUP BY {}",
+                " GROUP BY {}{}",
+                if hides_key { "+" } else { "" },
                 join(layout::locator(table).iter().map(|&at| inputs[at].collated()), ", ")
             );
         }

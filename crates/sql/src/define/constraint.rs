@@ -11,7 +11,8 @@ use super::{
     tree::{Constraint, Indexed, Reference, Rule, UniqueKey},
 };
 use crate::{
-    bind::{Place, is_one_family},
+    across::keys,
+    bind::{Place, finish, is_one_family},
     catalog::{Action, Check, Deferral, Fill, ForeignKey, Id, Index, IndexKind, Key, Method, Table, Term},
     rights::{Allowed, Kind, Need},
     run::orphan,
@@ -180,6 +181,9 @@ impl Definer<'_> {
         let columns = table.positions(columns)?;
         check_width(columns.len())?;
         refuse_any(&[(match_full && columns.len() > 1, "MATCH FULL")])?;
+        if keys::is_stand_in(&self.catalog, parent) && !(deferred && columns.len() == 1) {
+            return Err(keys::must_be_deferred());
+        }
         let (parent_index, parent_columns) = referenced(parent, parent_columns)?;
         let assigns = matches!(on_update, Action::Cascade | Action::SetNull | Action::SetDefault)
             || matches!(on_delete, Action::SetNull | Action::SetDefault);
@@ -226,6 +230,8 @@ impl Definer<'_> {
                 return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message)
                     .with_detail(format!("Key columns are of incompatible types: {own} and {theirs}.")));
             }
+            let is_unlike = keys::is_stand_in(&self.catalog, parent) && !keys::are_alike(own, theirs);
+            refuse_any(&[(is_unlike, "a foreign key to a column of another type in another database")])?;
         }
         Ok(())
     }
@@ -249,7 +255,18 @@ impl Definer<'_> {
                 .map(|&at| format!("{} IS NOT NULL AND ", STORED.value(table, at).sql))
                 .collect();
             let parent = layout::table(self.catalog.table(key.parent));
-            (format!("{whole}NOT EXISTS (SELECT 1 FROM {parent} p WHERE {refers})"), orphan(table, key))
+            let mut breaks = format!("{whole}NOT EXISTS (SELECT 1 FROM {parent} p WHERE {refers})");
+            // Its rows are checked like those that the transaction writes.
+            if keys::is_stand_in(&self.catalog, self.catalog.table(key.parent)) {
+                if self.slice.is_some() || !key.deferrable {
+                    return Err(keys::must_be_deferred());
+                }
+                let (value, child) = (STORED.value(table, key.columns[0]).sql, layout::table(table));
+                let orphans = finish(&format!("SELECT DISTINCT {value} FROM {child} t WHERE {breaks}"));
+                crate::run::note_missing_keys(self.runner.connection, table, key, &orphans)?;
+                breaks = "false".into();
+            }
+            (breaks, orphan(table, key))
         } else if table.has_constraint(name) {
             fail!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not a foreign key or check constraint");
         } else {

@@ -7,6 +7,7 @@ use values::{Result, SqlError, SqlState, fail};
 use super::Definer;
 use crate::{
     Object,
+    across::keys,
     catalog::{Fill, ForeignKey, Id, IndexKind, Name, Part, Relation},
     rights::{Allowed, Kind, Need},
     sqlite::layout,
@@ -82,6 +83,7 @@ impl Definer<'_> {
         }
         // Things that go together may depend on each other.
         self.catalog.views.retain(|view| !doomed.contains(&view.id));
+        self.check_keys_may_go(|_, key| doomed.contains(&key.parent))?;
         self.drop_foreign_keys(|table, _| doomed.contains(&table), true)?;
         for table in self.catalog.tables.iter_mut().filter(|table| doomed.contains(&table.id)) {
             table.columns.iter_mut().for_each(|column| column.fill = Fill::Null);
@@ -155,6 +157,16 @@ impl Definer<'_> {
         Ok(())
     }
 
+    /// CASCADE cannot reach the constraints of other databases, which a [register](keys) stands for.
+    fn check_keys_may_go(&self, goes: impl Fn(Id, &ForeignKey) -> bool) -> Result<()> {
+        for (table, key) in self.catalog.foreign_keys() {
+            if goes(table.id, key) && keys::token_of(table).is_some() && self.any_row(table, "true")? {
+                return Err(keys::is_kept());
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn drop_foreign_keys(
         &mut self,
         goes: impl Fn(Id, &ForeignKey) -> bool,
@@ -171,6 +183,7 @@ impl Definer<'_> {
     }
 
     pub(super) fn drop_index(&mut self, table: Id, id: Id, cascade: bool) -> Result<()> {
+        self.check_keys_may_go(|_, key| key.parent_index == id)?;
         self.drop_foreign_keys(|_, key| key.parent_index == id, cascade)?;
         self.drop_dependents(&|part| part.relation == id, cascade)?;
         let indexes = &mut self.catalog.table_mut(table).indexes;
@@ -228,6 +241,7 @@ impl Definer<'_> {
             self.check_not_in_use(child.id, "TRUNCATE")?;
             tables.push(child.id);
         }
+        self.check_keys_may_go(|table, _| tables.contains(&table))?;
         tables.iter().for_each(|&id| self.runner.connection.context().locks.note_truncation(id));
         let fire = |moment| {
             tables.iter().try_for_each(|&id| {

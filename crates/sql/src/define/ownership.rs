@@ -15,7 +15,7 @@ use crate::{
     asking::{Attention, Wants},
     permit::{self, DENIED},
     rights::{Actor, Allowed, Authority, Kind, List, Makers, Rights, WHOLE, denied},
-    steering::Errand,
+    steering::Subrequest,
 };
 
 /// All that can have an owner, with its schema.
@@ -96,12 +96,12 @@ impl Definer<'_> {
     }
 
     /// Whether that role's view would show this one rows that row security hides from it.
-    fn gains_rows_from(&self, lender: &Actor) -> bool {
+    fn gains_rows_from(&self, definer: &Actor) -> bool {
         let is_forced = || self.catalog.tables.iter().any(|it| it.has_row_security && it.forces_row_security);
         !self.actor.bypasses_row_security()
-            && !self.actor.answers_to(lender.key())
-            && (lender.bypasses_row_security() && is_forced()
-                || !self.is_outranked_by(lender) && self.is_restricted())
+            && !self.actor.answers_to(definer.key())
+            && (definer.bypasses_row_security() && is_forced()
+                || !self.is_outranked_by(definer) && self.is_restricted())
     }
 
     /// REASSIGN OWNED, or without an heir DROP OWNED.
@@ -153,8 +153,8 @@ impl Definer<'_> {
         let Some(running) = context.running.as_ref().filter(|it| it.calls > 0) else { return Ok(()) };
         if running.is_in_clients_block() {
             if context.sender.attention >= Attention::Awaited {
-                let errand = Errand { text: revoke.as_str().into(), arguments: Default::default() };
-                context.running().effects.errands.push(errand);
+                let subrequest = Subrequest { text: revoke.as_str().into(), arguments: Default::default() };
+                context.running().effects.subrequests.push(subrequest);
                 return Ok(());
             }
             context.client()?;

@@ -11,13 +11,14 @@
 
 use catalog::{Catalog, Id, Name, Relation, Table};
 use host::Set;
-use values::Result;
+use values::{Result, SqlError, fail};
 
 use super::{
     Definer,
     tree::{About, Alteration, Definition},
 };
 use crate::{
+    across::keys,
     locks::differ,
     permit::NOT_OWNER,
     rights::{Actor, Authority, Makers, Rights, denied, ledger, ledger_denied},
@@ -131,8 +132,44 @@ impl Definer<'_> {
         tables.try_for_each(|id| self.check_not_reserved(id))
     }
 
+    /// Such a schema's name has sessions send work to another database. A merchant's code may run with the platform's rights.
+    fn check_no_stand_in_is_forged(&self) -> Result<()> {
+        let mut names =
+            self.catalog.schemas.iter().map(|it| &it.name).filter(|it| keys::is_for_stand_ins(it));
+        let Some(new) = names.find(|it| self.before.find_schema(it).is_none()) else { return Ok(()) };
+        let is_clients = self.runner.connection.context().is_clients();
+        if !(is_clients && self.is_trusted()) {
+            fail!(
+                INSUFFICIENT_PRIVILEGE,
+                "permission denied for schema {new}, which would stand for another database"
+            );
+        }
+        Ok(())
+    }
+
+    /// A role that a table's policies bind may still read and write its stand-in, which has the keys of the hidden rows too.
+    fn check_no_stand_in_has_hidden_keys(&self) -> Result<()> {
+        let catalog = &self.catalog;
+        let is_secured = |table| {
+            std::iter::successors(Some(table), |it: &&catalog::Table| it.parent().map(|id| catalog.table(id)))
+                .any(|it| it.has_row_security)
+        };
+        if catalog
+            .foreign_keys()
+            .any(|(table, key)| is_secured(table) && keys::is_stand_in(catalog, catalog.table(key.parent)))
+        {
+            return Err(SqlError::unsupported(
+                "row security on a table with a foreign key to another database",
+                "Drop that constraint, and check the key in the transaction that writes it.",
+            ));
+        }
+        Ok(())
+    }
+
     /// Comes after the definition.
     pub(super) fn check_unchanged(&self) -> Result<()> {
+        self.check_no_stand_in_is_forged()?;
+        self.check_no_stand_in_has_hidden_keys()?;
         let reserved = &self.reserved;
         if reserved.is_empty() {
             return Ok(());

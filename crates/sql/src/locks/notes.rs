@@ -13,7 +13,7 @@ use super::{
     DEFINITIONS, Footprint, Guarded, IfLocked, Listing, Locking, Mode, RowName, Target, Wanted,
     draws::{Changes, Drawing},
     footprint::include,
-    prelude::{Lacking, Prelude},
+    partial_run::{Lacking, PartialRun},
     replay::{NO_QUERY, Names, Replay, Searched},
     trace::Doings,
 };
@@ -339,7 +339,7 @@ impl Notes {
     }
 
     /// For a run that stops for a shortage, after these answers.
-    pub fn prelude(&mut self, earlier: &[Answer]) -> Prelude {
+    pub fn partial_run(&mut self, earlier: &[Answer]) -> PartialRun {
         let OfStatement { wanted, undone, .. } = mem::take(&mut self.own);
         self.lacking.take().unwrap_or_else(|| Lacking::new(&wanted, undone.is_some())).after(earlier)
     }

@@ -21,6 +21,8 @@ pub struct Demands {
     pub shows_rights: bool,
     /// It writes the [ledger](super::ledger()) of migrations.
     pub writes_ledger: bool,
+    /// It writes a [stand-in or a register](crate::across::keys).
+    pub writes_keys: bool,
     /// Only a superuser may read these. Each comes with the view whose owner must be one, if not the statement's role.
     pub closed_catalogs: Vec<(&'static crate::system::SystemTable, Option<Id>)>,
 }

@@ -5,11 +5,11 @@
 
 use std::sync::Arc;
 
-use catalog::{Catalog, Id, Relation, Table};
+use catalog::{Catalog, Id, Relation, Table, objects::Function};
 use values::{Result, SqlError, SqlState};
 
 use super::{Actor, Authority, Need, Rights, denied};
-use crate::{Settings, Statement};
+use crate::{Privileges, Settings, Statement};
 
 /// The definitions and rights of one version of a database.
 #[derive(Clone)]
@@ -30,6 +30,19 @@ impl Permissions {
 
     pub fn has_row_security(&self) -> bool {
         self.catalog.tables.iter().any(|table| table.has_row_security)
+    }
+
+    /// Whether a view or a SECURITY DEFINER function could show the statement's role rows that it may not read by itself.
+    pub fn lends_rows_to(&self, statement: &Statement) -> bool {
+        let actor = Actor { role: statement.role.clone(), privileges: statement.privileges };
+        if actor.is_superuser() || actor.privileges.contains(Privileges::SELECT) {
+            return false;
+        }
+        let rights = self.rights.as_deref().unwrap_or(Rights::NONE);
+        let views = self.catalog.views.iter().filter(|it| !it.is_set("security_invoker")).map(|it| it.id);
+        let functions =
+            self.catalog.objects().filter(|it| it.as_function().is_some_and(Function::lends_rights));
+        views.chain(functions.map(|it| it.id)).any(|id| rights.owner(id).key() != actor.key())
     }
 
     fn has(&self, id: Id) -> bool {

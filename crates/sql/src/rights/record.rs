@@ -93,7 +93,7 @@ impl Rights {
     /// With what a statement brings in the place of our notes of roles. A dropped role loses its grants, and keeps only what
     /// nobody else could be given.
     pub fn corrected(mut self: Arc<Self>, settings: Option<&crate::Settings>) -> Arc<Self> {
-        for actor in settings.iter().flat_map(|it| &it.lenders).flat_map(|all| all.iter()) {
+        for actor in settings.iter().flat_map(|it| &it.definers).flat_map(|all| all.iter()) {
             if self.roles.get(&actor.key()).is_some_and(|noted| noted != actor) {
                 let rights = Arc::make_mut(&mut self);
                 let key = rights.remember(actor);
@@ -127,7 +127,7 @@ impl Rights {
     }
 
     /// The roles whose rights any of those may use.
-    pub fn lenders(&self, catalog: &Catalog) -> BTreeSet<RoleKey> {
+    pub fn definers(&self, catalog: &Catalog) -> BTreeSet<RoleKey> {
         let tables = Self::lending_tables(catalog).map(|it| it.id);
         Self::lending(catalog).chain(tables).map(|id| self.owner(id).key()).collect()
     }

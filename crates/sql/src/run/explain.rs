@@ -76,13 +76,52 @@ pub fn counting<'a>(connection: &'a Connection, sql: &Sql) -> Result<pages::Prep
 
 /// A line of the plan, and the same as the members of an object.
 #[derive(Default, PartialEq)]
-struct Node {
-    text: String,
-    members: Map<String, Json>,
+pub(super) struct Node {
+    pub text: String,
+    pub members: Map<String, Json>,
     /// The alias of the source that it scans.
-    source: Option<String>,
-    tally: Option<usize>,
-    rows: Option<u64>,
+    pub source: Option<String>,
+    pub role: Role,
+    pub tally: Option<usize>,
+    pub rows: Option<u64>,
+}
+
+/// What a line does for its SELECT.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Role {
+    Scan,
+    Grouping,
+    Unique,
+    Order,
+    #[default]
+    Other,
+}
+
+impl Role {
+    fn of(detail: &str) -> Self {
+        match detail.strip_prefix("USE TEMP B-TREE FOR ") {
+            Some("GROUP BY") => Self::Grouping,
+            Some("DISTINCT") => Self::Unique,
+            Some(keys) if keys.ends_with("ORDER BY") => Self::Order,
+            _ if ["SCAN ", "SEARCH ", "MULTI-INDEX"].iter().any(|it| detail.starts_with(it)) => Self::Scan,
+            _ => Self::Other,
+        }
+    }
+}
+
+/// The plan of one query. Each line has its depth.
+pub(super) struct Listing {
+    pub lines: Vec<(usize, Node)>,
+    pub markers: Vec<Marker>,
+}
+
+/// Where SQLite has listed a source that is there only to count rows.
+#[derive(Clone, Copy)]
+pub(super) struct Marker {
+    pub tally: usize,
+    pub is_of_join: bool,
+    pub before: usize,
+    pub depth: usize,
 }
 
 impl Node {
@@ -123,16 +162,13 @@ fn as_tree(rest: &mut &[(usize, Node)]) -> Json {
     members.into()
 }
 
-struct Explainer<'a> {
-    runner: Runner<'a>,
-    catalog: &'a Catalog,
-    explained: &'a Explained,
+pub(super) struct Explainer<'a> {
+    pub runner: Runner<'a>,
+    pub catalog: &'a Catalog,
+    pub explained: &'a Explained,
     lines: Vec<(usize, Node)>,
-    tallies: Tallies,
+    pub tallies: Tallies,
 }
-
-/// The query is planned again for each.
-const MOST_TALLIES: usize = 64;
 
 /// How SQLite's lines begin, other than those about a scan, and what we say instead.
 const WORDS: [(&str, &str); 14] = [
@@ -176,57 +212,15 @@ impl Explainer<'_> {
     }
 
     fn query(&mut self, sql: &Sql, depth: usize) -> Result<()> {
-        let mut lines = self.lines_of(sql, &sql.text, depth)?;
-        if sql.is_analyzed {
-            self.count_scans(sql, &mut lines, depth)?;
-        }
-        self.lines.append(&mut lines);
+        let lines = match sql.is_analyzed {
+            true => super::analyze::analyze(self, sql, depth)?,
+            false => self.listing(sql, &sql.text, depth)?.lines,
+        };
+        self.lines.extend(lines);
         Ok(())
     }
 
-    /// Gives a tally to each scan that can have one without a change to the plan.
-    fn count_scans(&mut self, sql: &Sql, lines: &mut [(usize, Node)], depth: usize) -> Result<()> {
-        let (sources, mut wrappings, mut counted) = (tally::sources(&sql.text), Vec::new(), Vec::new());
-        for (at, source) in sources.iter().enumerate().filter(|(_, it)| !it.is_hidden).take(MOST_TALLIES) {
-            // A table and a copy of its rows have one alias. The copy is scanned later, as it ends later.
-            let namesakes =
-                |among: &[tally::Source]| among.iter().filter(|it| it.alias == source.alias).count();
-            let scans = scans_of(source.alias, lines);
-            if scans.len() != namesakes(&sources) {
-                continue;
-            }
-            let (line, number) = (scans[namesakes(&sources[..at])], self.tallies.rows.len() + counted.len());
-            let entry = self.explained.entries.iter().find(|entry| entry.alias == source.alias);
-            let table = entry.and_then(|entry| entry.table).map(|id| self.catalog.table(id));
-            let index = lines[line].1.members.get("Index Name");
-            let is_by_key = table
-                .and_then(layout::clustering_key)
-                .is_some_and(|key| index.is_some_and(|it| *it == *key.name));
-            for wrapping in source.wrappings(table, is_by_key, number) {
-                wrappings.push(wrapping);
-                if self
-                    .lines_of(sql, &tally::wrapped(&sql.text, &wrappings), depth)
-                    .is_ok_and(|it| it == lines)
-                {
-                    counted.push((line, number));
-                    break;
-                }
-                wrappings.pop();
-                // SQLite may have failed for our sake, and not for this wrapping's.
-                account::spend(sql.text.len())?;
-                self.runner.connection.stop_if_doomed()?;
-            }
-        }
-        for (line, number) in counted {
-            lines[line].1.tally = Some(number);
-            self.tallies.rows.push(0);
-        }
-        let counting = pages::Text::new(&tally::wrapped(&sql.text, &wrappings));
-        self.tallies.counting.insert((*sql.text).into(), counting);
-        Ok(())
-    }
-
-    fn lines_of(&self, sql: &Sql, text: &str, depth: usize) -> Result<Vec<(usize, Node)>> {
+    pub fn listing(&self, sql: &Sql, text: &str, depth: usize) -> Result<Listing> {
         let explain = || self.runner.connection.sqlite().prepare(&format!("EXPLAIN QUERY PLAN {text}"));
         let mut statement = pages::heap::may_refuse(true, explain).map_err(failure)?;
         for (at, &slot) in sql.slots.iter().enumerate() {
@@ -234,19 +228,29 @@ impl Explainer<'_> {
                 .raw_bind_parameter(at + 1, self.runner.slot(slot, Default::default()))
                 .map_err(failure)?;
         }
-        let (mut rows, mut ancestors) = (statement.raw_query(), Vec::<i64>::new());
-        let mut lines = Vec::new();
+        // Each with the depth of the lines below it.
+        let (mut rows, mut ancestors) = (statement.raw_query(), Vec::<(i64, usize)>::new());
+        let (mut lines, mut markers) = (Vec::new(), Vec::new());
         while let Some(row) = rows.next().map_err(failure)? {
             let (id, parent, detail): (i64, i64, String) =
                 (row.get_unwrap(0), row.get_unwrap(1), row.get_unwrap(3));
             account::spend(100 + self.explained.entries.len())?;
-            ancestors.truncate(ancestors.iter().position(|own| *own == parent).map_or(0, |at| at + 1));
-            if let Some(node) = self.translate(&detail) {
-                lines.push((depth + ancestors.len(), node));
-                ancestors.push(id);
+            ancestors.truncate(ancestors.iter().position(|own| own.0 == parent).map_or(0, |at| at + 1));
+            let depth = ancestors.last().map_or(depth, |own| own.1);
+            let mut words = detail.split(' ');
+            match (words.next(), words.next().and_then(tally::marker)) {
+                (Some("CO-ROUTINE"), Some(_)) => ancestors.push((id, depth)),
+                (Some("SCAN" | "SEARCH"), Some((tally, is_of_join))) => {
+                    markers.push(Marker { tally, is_of_join, before: lines.len(), depth });
+                }
+                _ if let Some(node) = self.translate(&detail) => {
+                    lines.push((depth, Node { role: Role::of(&detail), ..node }));
+                    ancestors.push((id, depth + 1));
+                }
+                _ => {}
             }
         }
-        Ok(lines)
+        Ok(Listing { lines, markers })
     }
 
     fn translate(&self, detail: &str) -> Option<Node> {
@@ -309,21 +313,6 @@ impl Explainer<'_> {
         let node = Node { source: Some(entry.map_or(alias, |entry| &entry.alias).into()), ..node };
         Some(node.with("Index Name", index).with("Index Cond", keys.as_deref().map(str::trim_start)))
     }
-}
-
-/// The lines that scan the sources with this alias. One that is looked up by several indexes is counted above those.
-fn scans_of(alias: &str, lines: &[(usize, Node)]) -> Vec<usize> {
-    let parent = |at: usize| lines[..at].iter().rposition(|(depth, _)| *depth < lines[at].0);
-    let scans = (0..lines.len()).filter(|&at| lines[at].1.source.as_deref() == Some(alias));
-    let whole = |at| {
-        parent(at)
-            .and_then(parent)
-            .filter(|&it| lines[it].1.text == "BitmapOr" && lines[at - 1].1.text == "Subquery")
-            .unwrap_or(at)
-    };
-    let mut scans = Vec::from_iter(scans.map(whole));
-    scans.dedup();
-    scans
 }
 
 /// SQLite writes `rowid=? AND "Name 2">?`, without the quotes.

@@ -15,6 +15,7 @@ use super::{
     waiting::Unsettled,
 };
 use crate::{
+    across::keys,
     catalog::{Action, Catalog, Fill, ForeignKey, Id, Relation, Table},
     plan::{Link, Referrer, Writer},
     schema::Schema,
@@ -59,6 +60,18 @@ pub fn forget_unvalidated(connection: &Connection) -> Result<()> {
     connection.execute(&format!("DELETE FROM {DEFERRED} WHERE foreign_key = ?"), [NO_KEY])
 }
 
+/// Returns the note.
+pub(super) fn note_values(
+    connection: &Connection,
+    key: Id,
+    values: &[impl serde::Serialize],
+) -> Result<Vec<u8>> {
+    let note = postcard::to_stdvec(values).expect("plain data serializes");
+    connection
+        .execute(&format!("INSERT OR IGNORE INTO {DEFERRED} VALUES (?, ?)"), (key, &note))
+        .map(|()| note)
+}
+
 fn is_noted(connection: &Connection, key: Id, row: &[u8]) -> Result<bool> {
     let query = format!("SELECT 1 FROM {DEFERRED} WHERE foreign_key = ? AND value = ?");
     connection.prepare(&query)?.exists((NO_KEY, [&key.to_be_bytes(), row].concat())).map_err(failure)
@@ -86,11 +99,12 @@ fn is_respelt(table: &Writer, columns: &[usize], row: &Row, other: Option<&Row>)
 }
 
 pub fn orphan(child: &Table, key: &ForeignKey) -> SqlError {
-    let message = format!(
-        "insert or update on table \"{}\" violates foreign key constraint \"{}\"",
-        child.name, key.name
-    );
-    SqlError::new(SqlState::FOREIGN_KEY_VIOLATION, message).with_table(&child.name).with_constraint(&key.name)
+    orphan_in(&child.name, &key.name)
+}
+
+pub fn orphan_in(child: &str, key: &str) -> SqlError {
+    let message = format!("insert or update on table \"{child}\" violates foreign key constraint \"{key}\"");
+    SqlError::new(SqlState::FOREIGN_KEY_VIOLATION, message).with_table(child).with_constraint(key)
 }
 
 impl Changer<'_> {
@@ -232,7 +246,9 @@ impl Changer<'_> {
                 Unsettled::Triggers(queued) => self.fire_after(&table, &queued)?,
                 Unsettled::Orphan(index, row) => {
                     let link = &table.parents[index];
-                    if self.is_broken(link, &row)? && !self.defer(&link.key, &row)? {
+                    if self.has_stand_in(&link.key) {
+                        self.await_key(link, &row)?;
+                    } else if self.is_broken(link, &row)? && !self.defer(&link.key, &row)? {
                         return Err(self.no_parent(table.id, &link.key, &row));
                     }
                 }
@@ -261,6 +277,17 @@ impl Changer<'_> {
         Ok(!self.runner.exists(&link.parent_exists, row)? && self.runner.exists(&link.sibling_exists, row)?)
     }
 
+    /// A row with only the values of this note, if the key is still broken for them.
+    pub(super) fn still_orphan(&self, table: &Table, key: &ForeignKey, note: &[u8]) -> Result<Option<Row>> {
+        let Ok(values) = postcard::from_bytes::<Row>(note) else {
+            fail!(CORRUPT, "a note of a deferred foreign key is damaged");
+        };
+        let writer = self.writer(table.id)?;
+        let mut row = vec![Value::Null; writer.types.len()];
+        key.columns.iter().zip(values).for_each(|(&position, value)| row[position] = value);
+        Ok(self.is_broken(writer.link(key.id), &row)?.then_some(row))
+    }
+
     /// For a deferrable key, which is `initially` deferred or not.
     pub(super) fn is_deferred(&self, key: Id, initially: bool) -> Result<bool> {
         let connection = self.runner.connection;
@@ -282,7 +309,7 @@ impl Changer<'_> {
     }
 
     /// Returns whether the key may stay broken for now.
-    fn defer(&self, key: &ForeignKey, row: &Row) -> Result<bool> {
+    pub(super) fn defer(&self, key: &ForeignKey, row: &Row) -> Result<bool> {
         let deferred = key.deferrable && self.is_deferred(key.id, key.deferred)?;
         if deferred {
             self.note_broken(key.id, &Vec::from_iter(key.columns.iter().map(|&position| &row[position])))?;
@@ -292,11 +319,7 @@ impl Changer<'_> {
 
     /// With a foreign key's values, or for a unique key the whole row.
     fn note_broken(&self, key: Id, values: &[impl serde::Serialize]) -> Result<()> {
-        let values = postcard::to_stdvec(values).expect("plain data serializes");
-        self.runner
-            .connection
-            .execute(&format!("INSERT OR IGNORE INTO {DEFERRED} VALUES (?, ?)"), (key, &values))?;
-        self.queue_check(key, values)
+        self.queue_check(key, note_values(self.runner.connection, key, values)?)
     }
 
     /// Deals with the rows that referred to `old`.
@@ -382,9 +405,12 @@ impl Changer<'_> {
         // Only NO ACTION can be deferred.
         if action != Action::Restrict
             && (runner.exists(&link.parent_exists, &row)?
-                || (action == Action::Nothing && self.defer(key, &row)?))
+                || (action == Action::Nothing && !self.has_stand_in(key) && self.defer(key, &row)?))
         {
             return Ok(());
+        }
+        if keys::token_of(self.schema.catalog.table(child.id)).is_some() {
+            return Err(keys::is_kept());
         }
         let (parent, child) =
             (self.schema.catalog.table(key.parent), &self.schema.catalog.table(child.id).name);
@@ -451,16 +477,10 @@ pub(super) fn check_note(connection: &Connection, schema: &Schema, id: Id, value
     let Some((table, key)) = schema.catalog.foreign_keys().find(|(_, key)| key.id == id) else {
         return Ok(());
     };
-    let Ok(values) = postcard::from_bytes::<Row>(values) else {
-        fail!(CORRUPT, "a note of a deferred foreign key is damaged");
-    };
-    let writer = changer.writer(table.id)?;
-    let mut row = vec![Value::Null; writer.types.len()];
-    key.columns.iter().zip(values).for_each(|(&position, value)| row[position] = value);
-    if changer.is_broken(writer.link(id), &row)? {
-        Err(changer.no_parent(table.id, key, &row))
-    } else {
-        Ok(())
+    match changer.still_orphan(table, key, values)? {
+        Some(_) if changer.has_stand_in(key) => Err(keys::was_not_fetched()),
+        Some(row) => Err(changer.no_parent(table.id, key, &row)),
+        None => Ok(()),
     }
 }
 

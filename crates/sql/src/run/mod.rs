@@ -4,6 +4,7 @@
 //! settles foreign keys at the end. An error ends the whole transaction, so nothing here tidies up after one.
 
 mod ahead;
+mod analyze;
 mod construct;
 mod copy;
 mod deferred;
@@ -14,6 +15,8 @@ mod load;
 mod member;
 mod policies;
 mod route;
+mod selects;
+mod stand_ins;
 mod table;
 mod tally;
 mod transition;
@@ -30,9 +33,12 @@ use values::{Result, SqlError, Type, Value};
 
 pub use deferred::{fire_deferred, set_constraints};
 pub use explain::explain;
-pub use foreign::{check_deferred, forget_unvalidated, has_pending_checks, note_unvalidated, orphan};
+pub use foreign::{
+    check_deferred, forget_unvalidated, has_pending_checks, note_unvalidated, orphan, orphan_in,
+};
 pub use load::may_build_indexes_last;
 pub use member::MemberRows;
+pub use stand_ins::{missing_keys, note_missing_keys};
 pub use tally::Tallies;
 pub use trigger::fire_truncation;
 

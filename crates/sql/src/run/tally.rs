@@ -1,15 +1,17 @@
-//! Counting the rows that each scan of an EXPLAIN ANALYZE reads.
+//! Counting the rows of each step of an EXPLAIN ANALYZE.
 //!
 //! SQLite can count them itself, but only if it is built to, and that slows every other statement. So a source of a FROM is wrapped
 //! in a subquery whose WHERE calls us for each row. SQLite merges that back into the query, and tests it before any other condition.
+//! A join's rows are counted in a further loop inside all the others, groups in a HAVING, and a query's result by a query that reads it.
 
-use std::ops::Range;
+use std::{cmp::Reverse, ops::Range};
 
 use host::Map;
 use pages::Text;
 
+use super::selects::Select;
 use crate::{
-    bind::barrier_mark,
+    bind::{FENCE, barrier_mark},
     catalog::Table,
     sqlite::{layout, names},
 };
@@ -25,7 +27,7 @@ pub struct Tallies {
 /// Where a source stands in a query's SQL, up to the end of its alias. They are listed as they end, so the innermost comes first.
 pub struct Source<'s> {
     pub alias: &'s str,
-    place: Range<usize>,
+    pub place: Range<usize>,
     /// Its count could tell of rows that a policy or a view hides.
     pub is_hidden: bool,
 }
@@ -60,7 +62,7 @@ pub fn sources(sql: &str) -> Vec<Source<'_>> {
     found
 }
 
-/// What to put before and after a source, so that its rows add to one tally.
+/// What to put before and after a part of a query, so that its rows add to one tally.
 pub struct Wrapping {
     place: Range<usize>,
     before: &'static str,
@@ -95,11 +97,50 @@ impl Source<'_> {
     }
 }
 
-pub fn wrapped(sql: &str, wrappings: &[Wrapping]) -> String {
-    let ends = wrappings.iter().flat_map(|it| [(it.place.start, it.before), (it.place.end, &*it.after)]);
+/// How the aliases begin of the sources that we add. The tally follows.
+const JOINED: &str = "joined";
+const RESULT: &str = "result";
+
+/// The tally of such a source, and whether it counts a join.
+pub fn marker(alias: &str) -> Option<(usize, bool)> {
+    Some((
+        alias.strip_prefix(JOINED).or(alias.strip_prefix(RESULT))?.parse().ok()?,
+        alias.starts_with(JOINED),
+    ))
+}
+
+impl Wrapping {
+    /// SQLite tests each condition as soon as it can, and so before it comes to this loop of one row.
+    pub fn of_join(select: &Select, from_end: usize, tally: usize) -> Self {
+        let call = format!("{}({tally}, {JOINED}{tally}.value)", names::TALLY);
+        let after = format!(" CROSS JOIN generate_series(1, 1) {JOINED}{tally} ON likelihood({call}, 1.0) ");
+        Self { place: select.place.start..from_end, before: "", after }
+    }
+
+    pub fn of_groups(select: &Select, tally: usize) -> Self {
+        let (start, before, joint) =
+            select.having.map_or((select.place.start, "", " HAVING"), |at| (at, " (", ") AND"));
+        Self { place: start..select.having_end, before, after: format!("{joint} {}({tally}) ", names::TALLY) }
+    }
+
+    pub fn of_result(select: &Select, tally: usize) -> Self {
+        let after = format!(") {RESULT}{tally} WHERE {}({tally}){FENCE}", names::TALLY);
+        Self { place: select.place.clone(), before: "SELECT * FROM (", after }
+    }
+}
+
+/// Of two in one place, the later is the outer.
+pub fn wrapped<'w>(sql: &str, wrappings: impl IntoIterator<Item = &'w Wrapping>) -> String {
+    let ends =
+        wrappings.into_iter().zip(0_isize..).flat_map(|(Wrapping { place, before, after }, number)| {
+            [
+                ((place.start, true, Reverse(place.end), -number), *before),
+                ((place.end, false, Reverse(place.start), number), &**after),
+            ]
+        });
     let (mut insertions, mut text, mut copied) = (Vec::from_iter(ends), String::new(), 0);
     insertions.sort_unstable();
-    for (at, inserted) in insertions {
+    for ((at, ..), inserted) in insertions {
         text.extend([&sql[copied..at], inserted]);
         copied = at;
     }

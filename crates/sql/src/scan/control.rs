@@ -55,6 +55,11 @@ pub enum Control {
         values: Vec<String>,
     },
     Import(Box<super::Import>),
+    /// `EXECUTE 'query' ON DATABASES 'm*'`, which is a [fleet table](crate::across::Gather) of each one's answer.
+    Each {
+        query: String,
+        databases: Vec<String>,
+    },
     DiscardAll,
     DiscardSequences,
     DiscardTemporary,
@@ -165,7 +170,10 @@ pub fn parse(cursor: &mut Cursor, sees_schemas: bool) -> Result<Option<Control>>
     } else if cursor.eat("prepare") {
         prepare::prepare(cursor)?
     } else if cursor.eat("execute") {
-        prepare::execute(cursor, None)?
+        match super::import::on_databases(cursor)? {
+            Some((query, databases)) => Control::Each { query, databases },
+            None => prepare::execute(cursor, None)?,
+        }
     } else if cursor.eat("alter system") {
         alter_system(cursor)?
     } else if cursor.eat("import foreign schema") {

@@ -46,6 +46,8 @@ enum Form {
     Qualified,
     /// It is joined to something else with `||`.
     Part,
+    /// It and the column go through `lower` or `upper`, and nothing else.
+    AnyCase,
     /// It, or the column, goes through a function first, or they are compared in some other way.
     Computed,
 }
@@ -71,6 +73,11 @@ impl Filter {
     /// Whether it asks for all schemas but those that it names.
     pub fn is_negated(&self) -> bool {
         self.is_negated
+    }
+
+    /// Whether it can stand only for names that differ from its own by their case.
+    pub fn only_ignores_case(&self) -> bool {
+        self.form == Form::AnyCase
     }
 
     pub(super) fn is_of_joined_name(&self) -> bool {
@@ -116,7 +123,7 @@ impl Filter {
                 continue;
             }
             all.push(match self.form {
-                Form::Name | Form::Computed => {
+                Form::Name | Form::AnyCase | Form::Computed => {
                     Asked { name: text.clone(), is_exact: self.form == Form::Name }
                 }
                 Form::Relation => match &cursor::split_names(text, '.').unwrap_or_default()[..] {
@@ -204,6 +211,14 @@ pub(super) fn around(text: &str, tokens: &[Token], at: usize, place: Place, unde
         {
             return None;
         }
+    }
+    if let [.., start, _, _] = before
+        && is_computed
+        && !under_not
+        && says(start, &["where"])
+        && let Some(filter) = compared_in_any_case(cursor)
+    {
+        return Some(Use::Filters(vec![filter]));
     }
     let previous = before.iter().rfind(|token| token.kind != Kind::Open)?;
     let is_listed = says(previous, &["select", "distinct", ","]) && before.last()?.kind != Kind::Open;
@@ -378,6 +393,14 @@ fn compared_to(mut cursor: Cursor) -> Option<Filter> {
         is_list: false,
         is_negated: false,
     })
+}
+
+/// As in `lower(nspname) = lower('m1')`, from the first closing bracket to the end of its query.
+fn compared_in_any_case(mut cursor: Cursor) -> Option<Filter> {
+    cursor.eat_any(&[") = lower (", ") = upper ("]).then_some(())?;
+    let operand = control::operand(&mut cursor).filter(|_| cursor.eat(")"))?;
+    let filter = Filter { operand, form: Form::AnyCase, is_list: false, is_negated: false };
+    (cursor.rest.is_empty() || cursor.eat(")")).then_some(filter)
 }
 
 /// Reads one expression. `None` if that is another column for schemas, as in a join.

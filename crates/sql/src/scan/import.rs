@@ -1,4 +1,4 @@
-//! IMPORT FOREIGN SCHEMA, and what a dump says of the server that it names.
+//! The session's statements about the fleet: IMPORT FOREIGN SCHEMA, EXECUTE ON DATABASES, and what a dump says of the server.
 
 use values::{Result, SqlError, SqlState, fail};
 
@@ -55,6 +55,14 @@ impl Import {
         let options = Vec::from_iter(self.options.iter().map(option)).join(", ");
         (self.listed.0.contains(&table.name) == self.listed.1).then(|| table.definition(&self.into, &options))
     }
+}
+
+/// What follows EXECUTE, if that is a query and the patterns of the databases that are to run it.
+pub(super) fn on_databases(cursor: &mut Cursor) -> Result<Option<(String, Vec<String>)>> {
+    let mut ahead = *cursor;
+    let Some(query) = ahead.string().ok().filter(|_| ahead.eat("on databases")) else { return Ok(None) };
+    *cursor = ahead;
+    Ok(Some((query, cursor.list(|it| it.string())?)))
 }
 
 /// The server is always there. Takes a statement that says so, and returns its tag.

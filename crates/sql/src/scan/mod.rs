@@ -104,9 +104,19 @@ pub struct Query {
 impl Query {
     /// If it is SET CONSTRAINTS ALL, whether it defers them.
     pub fn defers_all(&self) -> Option<bool> {
-        let mut words = self.may_change_schema.then(|| self.template.split_whitespace())?;
-        let mut is_next = |wanted: &str| words.next().is_some_and(|word| word.eq_ignore_ascii_case(wanted));
-        ["set", "constraints", "all"].into_iter().all(&mut is_next).then(|| is_next("deferred"))
+        self.begins_with(&["set", "constraints", "all"])
+            .then(|| self.begins_with(&["set", "constraints", "all", "deferred"]))
+    }
+
+    pub fn sets_constraints(&self) -> bool {
+        self.begins_with(&["set", "constraints"])
+    }
+
+    /// For a statement that is no query or write.
+    fn begins_with(&self, wanted: &[&str]) -> bool {
+        let mut words = self.template.split_whitespace();
+        self.may_change_schema
+            && wanted.iter().all(|it| words.next().is_some_and(|word| word.eq_ignore_ascii_case(it)))
     }
 
     pub fn is_call(&self) -> bool {

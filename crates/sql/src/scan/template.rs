@@ -112,7 +112,7 @@ pub fn query(
                     replacement.filter(|_| is_qualifier || first.as_deref() == Some(PUBLIC))
                 {
                     let template = writer.skip(token.start, tokens[index + 2].start);
-                    if replacement != PUBLIC_ALIAS && is_data {
+                    if replacement != PUBLIC_ALIAS {
                         removed.push((template.len()..template.len() + replacement.len(), is_qualifier));
                     }
                     template.push_str(replacement);
@@ -163,11 +163,14 @@ pub fn query(
             !is_data || walk.names.catalog && walk.sees_schemas || names_stranger(text, tokens);
     }
     let mut names = std::mem::take(&mut walk.names);
+    let refers = || tokens.iter().any(|it| it.kind == Kind::Word(Keyword::References));
     match (&names.qualifier, &names.other) {
-        (Some(one), Some(other)) if !is_data || is_call => return Err(two_databases(one, other)),
+        (Some(one), Some(other)) if !(is_data || refers()) || is_call => {
+            return Err(two_databases(one, other));
+        }
         (one, other) => {
             let ways = [one.is_some(), other.is_some(), names.public, names.unqualified];
-            let may_spread = is_data && ways.into_iter().filter(|&is_used| is_used).count() > 1;
+            let may_spread = ways.into_iter().filter(|&is_used| is_used).count() > 1 && (is_data || refers());
             names.spelt = may_spread.then(|| spelt(template, removed).into());
         }
     }

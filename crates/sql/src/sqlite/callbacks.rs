@@ -339,7 +339,7 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
     sqlite.create_aggregate_function(names::COLLECT, -1, volatile, Collect(shared()))?;
 
     let poll =
-        || account::spend(usize::from(INSTRUCTIONS_BETWEEN_POLLS) * heap::steps_per_instruction()).is_err();
+        || account::spend_up_to(INSTRUCTIONS_BETWEEN_POLLS.into(), heap::steps_per_instruction()).is_err();
     sqlite.progress_handler(INSTRUCTIONS_BETWEEN_POLLS.into(), Some(poll))
 }
 

@@ -58,7 +58,7 @@ pub struct Subtransaction {
     notifications: Option<crate::Notifications>,
     rows: Option<crate::feed::Captured>,
     settings: super::settings::Kept,
-    errands: usize,
+    subrequests: usize,
     locks: crate::locks::Mark,
     /// Once it has ended, if it has written.
     mark: Option<Option<Mark>>,
@@ -80,7 +80,7 @@ impl Subtransaction {
             notifications,
             rows,
             settings,
-            errands: running.effects.errands.len(),
+            subrequests: running.effects.subrequests.len(),
             locks,
             mark: None,
         }
@@ -126,7 +126,7 @@ impl<'a> Frame<'a> {
         let Some(handler) = handler else { return Err(error) };
         connection.context().running().is_raising = false;
         connection.context().running().cursors.close_after(subtransaction.cursors);
-        connection.context().running().effects.errands.truncate(subtransaction.errands);
+        connection.context().running().effects.subrequests.truncate(subtransaction.subrequests);
         subtransaction.undo(connection)?;
         self.data[block.caught[0]] = Datum::of(Type::Text, error.state.as_str());
         self.data[block.caught[1]] = Datum::of(Type::Text, &*error.message);

@@ -80,7 +80,7 @@ impl<'a> Frame<'a> {
     fn act(&mut self, action: &'a Action) -> Result<Flow<'a>> {
         match action {
             _ if self.pausing.is_some()
-                && let Some(flow) = self.send_errand(action)? =>
+                && let Some(flow) = self.send_subrequest(action)? =>
             {
                 return Ok(flow);
             }

@@ -24,7 +24,7 @@ use super::{
 use crate::{
     Answer, Arguments, Format,
     scan::{Query, Scanned, Scanner},
-    steering::{Awaited, Errand, Resumption, Setting, Steering},
+    steering::{Awaited, Resumption, Setting, Steering, Subrequest},
     variables::{Datum, Shape},
 };
 
@@ -143,7 +143,7 @@ impl<'a> Frame<'a> {
         transaction.end(connection.context().running());
         let flow = match flow {
             // In PostgreSQL they would have run by now, and an error among them would have come first.
-            Err(error) if is_across && !connection.context().running().effects.errands.is_empty() => {
+            Err(error) if is_across && !connection.context().running().effects.subrequests.is_empty() => {
                 let cause = connection.context().error.take();
                 let error = self.placed(cause.unwrap_or(error));
                 connection.context().running().effects.failure = Some(error.into());
@@ -224,7 +224,7 @@ impl<'a> Frame<'a> {
 
     /// `None` unless the action has an EXECUTE that must go to the session.
     #[inline(never)]
-    pub(super) fn send_errand(&self, action: &Action) -> Result<Option<Flow<'a>>> {
+    pub(super) fn send_subrequest(&self, action: &Action) -> Result<Option<Flow<'a>>> {
         let (Action::Run(Rows::Dynamic(text, using), _)
         | Action::Open(_, _, Rows::Dynamic(text, using))
         | Action::Loop { cycle: Cycle::Rows(_, Rows::Dynamic(text, using)), .. }) = action
@@ -244,7 +244,7 @@ impl<'a> Frame<'a> {
             let text = (!value.is_null()).then(|| ty.to_text(&value, &self.connection.context().env));
             arguments.push_parameter(ty.oid(), Format::Text, text.as_ref().map(String::as_bytes));
         }
-        self.connection.context().running().effects.errands.push(Errand { text, arguments });
+        self.connection.context().running().effects.subrequests.push(Subrequest { text, arguments });
         let goes_on = matches!(action, Action::Run(_, None)) && !self.compiled.program.reads_row_count;
         Ok(Some(if goes_on { Flow::On } else { Flow::Pause(Awaited::Answer) }))
     }

@@ -28,7 +28,7 @@ pub struct Running {
     pub is_atomic: bool,
     /// The first code to be entered takes it.
     pub steering: Steering,
-    /// Its errands and its pause. The rest is added when the statement ends.
+    /// Its subrequests and its pause. The rest is added when the statement ends.
     pub effects: Effects,
     pub cursors: Cursors,
     /// How many calls and DO blocks are under way.

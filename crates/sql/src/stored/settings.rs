@@ -12,7 +12,7 @@ use crate::{
     asking::{Attention, Wants},
     scan::{Control, RoleAction, Scanned, Scanner, split_names},
     sqlite::context::Context,
-    steering::{Errand, Setting},
+    steering::{Setting, Subrequest},
 };
 
 const MOST_BYTES: usize = 16 << 10;
@@ -292,8 +292,8 @@ impl Frame<'_> {
                 context
                     .running()
                     .effects
-                    .errands
-                    .push(Errand { text: text.into(), arguments: Arguments::default() });
+                    .subrequests
+                    .push(Subrequest { text: text.into(), arguments: Arguments::default() });
             }
             _ => return Err(error),
         }

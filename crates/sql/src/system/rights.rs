@@ -93,9 +93,9 @@ pub const BUILTINS: &[Builtin] = &[
     }),
     // For each role that the database names: its key, whether it lends its rights, and its name.
     define("bucketbound_roles", &[], values::Type::Array(&Text), |context, _| {
-        let lenders = context.rights().lenders(&context.catalog);
+        let definers = context.rights().definers(&context.catalog);
         let of =
-            |role: &Actor| format!("{} {} {}", role.key(), lenders.contains(&role.key()), role.last_name());
+            |role: &Actor| format!("{} {} {}", role.key(), definers.contains(&role.key()), role.last_name());
         Ok(Vec::from_iter(context.rights().roles().map(of)).datum())
     })
     .shows_rights(),

@@ -72,10 +72,10 @@ mod sent {
 }
 
 impl Totals {
-    /// One call of a statement that took `time` together with so many others, and gave so many rows. What its owners have not
+    /// One call of a statement that took `time`, and gave so many rows. What its owners have not
     /// `spent` otherwise counts as a wait for the bucket.
-    pub fn of_call(time: Duration, spent: Option<[Duration; 3]>, among: usize, rows: u64) -> Self {
-        let share = |time: Duration| time.as_secs_f64() * 1000.0 / among as f64;
+    pub fn of_call(time: Duration, spent: Option<[Duration; 3]>, rows: u64) -> Self {
+        let share = |time: Duration| time.as_secs_f64() * 1000.0;
         let shares = spent.map(|all @ [processor, locks, pages]| {
             [processor, locks, pages, time.saturating_sub(all.iter().sum())].map(share)
         });

@@ -1,4 +1,4 @@
-//! EXPLAIN ANALYZE says how many rows each scan has read.
+//! EXPLAIN ANALYZE says how many rows each step has had.
 
 use crate::support::*;
 
@@ -18,34 +18,61 @@ const TABLES: &str = "
 const CASES: &[(&str, &[u64])] = &[
     ("SELECT * FROM invoices WHERE cents > 990", &[10, 1000]),
     ("SELECT id FROM invoices WHERE customer_id = 7 AND cents < 100", &[2, 20]),
-    ("SELECT id FROM invoices ORDER BY id LIMIT 5", &[5, 5]),
-    ("SELECT count(*) FROM invoices", &[1, 1000]),
+    ("SELECT id FROM invoices ORDER BY id LIMIT 5", &[5, 5, 5]),
+    ("SELECT count(*) FROM invoices", &[1, 1000, 1]),
     ("SELECT * FROM items WHERE invoice_id = 2", &[3, 3]),
     ("SELECT kind FROM events WHERE note <> ') s1 \"' AND kind = 1", &[10, 70]),
-    ("SELECT * FROM customers c JOIN invoices i ON i.customer_id = c.id WHERE c.email = 'c7'", &[20, 1, 20]),
-    ("SELECT * FROM customers c, invoices i WHERE c.id = 7 AND i.id = 5000", &[0, 1, 0]),
-    ("SELECT i.id FROM customers c LEFT JOIN invoices i ON i.customer_id = c.id", &[1050, 100, 1000]),
+    (
+        "SELECT * FROM customers c JOIN invoices i ON i.customer_id = c.id WHERE c.email = 'c7'",
+        &[20, 1, 20, 20],
+    ),
+    ("SELECT * FROM customers c, invoices i WHERE c.id = 7 AND i.id = 5000", &[0, 1, 0, 0]),
+    ("SELECT i.id FROM customers c LEFT JOIN invoices i ON i.customer_id = c.id", &[1050, 100, 1000, 1050]),
     ("SELECT c.id FROM customers c LEFT JOIN invoices i ON i.id = c.id", &[100, 100]),
     (
         "SELECT (SELECT sum(cents) FROM invoices WHERE customer_id = c.id) FROM customers c WHERE id < 4",
-        &[3, 3, 60],
+        &[3, 3, 60, 60, 3],
     ),
     ("SELECT * FROM invoices WHERE id = 1 OR customer_id = 7", &[21, 21]),
-    ("SELECT * FROM (SELECT country, count(*) n FROM customers GROUP BY 1) s ORDER BY n, 1", &[4, 100, 4]),
+    (
+        "SELECT * FROM (SELECT country, count(*) n FROM customers GROUP BY 1) s ORDER BY n, 1",
+        &[4, 100, 100, 4, 4, 4],
+    ),
     ("SELECT n FROM generate_series(1, 9) n WHERE n % 3 = 0", &[3, 9]),
     ("SELECT id FROM customers WHERE id < 3 UNION ALL SELECT kind FROM events", &[72, 2, 70]),
     ("SELECT * FROM customers WHERE id < 3 FOR UPDATE", &[2, 2, 2]),
     ("SELECT * FROM small", &[5]),
+    ("SELECT count(*) FROM small WHERE id > 2", &[1, 3, 1]),
+    // The scan, the sort and the limit.
+    ("SELECT id FROM invoices WHERE cents > 900 ORDER BY cents LIMIT 5 OFFSET 2", &[5, 1000, 100, 5]),
+    // Two scans, their join, the sort that groups, the groups, their sort, and the limit.
+    (
+        "SELECT country, sum(cents) FROM customers c JOIN invoices i ON i.customer_id = c.id WHERE c.id < 5 AND cents + c.id > 500 \
+         GROUP BY 1 HAVING country <> 'k0' ORDER BY 2 LIMIT 2",
+        &[2, 80, 80, 31, 31, 3, 3, 2],
+    ),
+    ("SELECT DISTINCT note FROM events WHERE kind < 2", &[1, 70, 20, 1]),
+    (
+        "SELECT c.id, i.cents FROM customers c LEFT JOIN invoices i ON i.customer_id = c.id WHERE i.cents IS NULL",
+        &[50, 100, 1000, 50],
+    ),
+    ("SELECT max(id) FROM invoices", &[1, 1, 1]),
+    ("SELECT kind, count(*) FROM events GROUP BY 1 UNION ALL SELECT 0, 0", &[8, 70, 70, 7, 8]),
+    // To count this limit would change the plan.
+    (
+        "SELECT id FROM invoices WHERE id IN (SELECT kind FROM events ORDER BY 1 DESC LIMIT 15)",
+        &[2, 2, 70, 70],
+    ),
     ("UPDATE invoices SET cents = 0 WHERE cents = 500", &[1, 1000]),
     (
         "WITH gone AS (DELETE FROM events WHERE kind = 0 RETURNING 1) SELECT count(*) FROM gone",
-        &[1, 10, 10, 70],
+        &[1, 10, 10, 1, 70],
     ),
     ("DELETE FROM events WHERE kind = 1", &[10, 60]),
 ];
 
 #[test]
-fn each_scan_has_the_rows_that_it_has_read() {
+fn each_step_has_its_rows() {
     let (mut database, mut problems) = (Database::new(), Vec::new());
     assert!(!database.run(TABLES).contains("ERROR"));
     for (text, expected) in CASES {

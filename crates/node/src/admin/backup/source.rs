@@ -17,7 +17,7 @@ use crate::{
         message::{Forked, Reply, Request, Survey, Task},
         readers,
         refusal::{Cause, Refusal},
-        shipping::Shipment,
+        shipping::{Shipment, Slice},
     },
     shard::storage::Snapshotted,
     times::LONGEST_OUTAGE,
@@ -117,8 +117,13 @@ impl Source {
     }
 
     /// The changes after a moment, for about so long.
-    pub(crate) async fn shipment(&self, after: Timestamp, span: Duration) -> Result<Shipment, BackupError> {
-        match self.insist(|_| Request::Ship(after, span)).await? {
+    pub(crate) async fn shipment(
+        &self,
+        after: Timestamp,
+        span: Duration,
+        slice: Slice,
+    ) -> Result<Shipment, BackupError> {
+        match self.insist(|_| Request::Ship(after, span, slice)).await? {
             Reply::Shipment(shipment) => Ok(*shipment),
             _ => Err(BackupError::Source("a node did not give a window".into())),
         }

@@ -18,8 +18,6 @@ struct Fleet {
     /// In percent of one node. These are shared evenly among whoever owns.
     load: usize,
     data: usize,
-    /// What each node does beside that.
-    for_clients: u16,
     /// Each group's load, which goes to its home. A percent is 100 transactions a second.
     groups: Vec<f32>,
     /// By what share of itself each one's load varies from second to second.
@@ -115,7 +113,7 @@ impl Fleet {
             let (fullness, rate, lateness) = (share(self.data), 100 * u32::from(load), *lateness);
             let workload = Workload {
                 load,
-                busy: load + self.for_clients,
+                busy: load,
                 fullness,
                 rate,
                 groups: share(4096),
@@ -136,7 +134,7 @@ impl Fleet {
         for _ in 0..seconds {
             self.report(&owners, &homes);
             let survey = Survey { nodes: &self.nodes, layout: &self.layout, owners: &owners };
-            self.trend.observe(survey);
+            self.trend.observe(survey, RULES);
             if let Some(plan) = plan(survey, &self.trend, RULES) {
                 self.trend.note(&plan);
                 (self.layout, self.sequencer) =
@@ -322,7 +320,7 @@ fn locks_that_are_about_as_busy_get_no_order() {
 
 #[test]
 fn a_late_owner_and_sequencer_is_struck_off_until_it_has_long_been_steady() {
-    let mut fleet = Fleet { load: 8 * 30, stalls: [(0, 200)].into(), ..Fleet::of(8) };
+    let mut fleet = Fleet { load: 7 * 25, stalls: [(0, 200)].into(), ..Fleet::of(8) };
     assert_eq!([2, 1].map(|seconds| fleet.run(seconds)), [8, 7]);
     assert_eq!((fleet.late(), fleet.sequencer), (vec![0], 1));
     assert_eq!((fleet.run(1200), fleet.maps.len()), (7, 1));
@@ -434,19 +432,73 @@ fn a_late_owner_that_was_needed_outlasts_a_lull() {
 }
 
 #[test]
-fn an_owner_that_is_needed_changes_places_with_a_late_node_that_has_become_far_steadier() {
+fn an_owner_that_is_needed_changes_places_with_a_late_node_that_has_recovered() {
     let stalls = (0..4).map(|node| (node, 200)).collect();
-    let mut fleet = Fleet { load: 4 * 55, stalls, for_clients: 10, ..Fleet::of(8) };
+    let mut fleet = Fleet { load: 4 * 55, stalls, ..Fleet::of(8) };
     assert_eq!((fleet.run(10), fleet.late()), (4, vec![0, 1, 2, 3]));
-    fleet.stalls.extend([(1, 10), (6, 200)]);
+    fleet.stalls.extend([(1, 5), (6, 200)]);
     assert_eq!((fleet.run(60), fleet.late()), (4, vec![0, 2, 3, 6]));
     let maps = fleet.maps.len();
     assert_eq!((fleet.run(500), fleet.maps.len()), (4, maps));
+}
 
-    // Without clients, a node looks steady whatever its machine.
-    fleet.for_clients = 0;
-    fleet.stalls.extend([(0, 0), (7, 200)]);
-    assert_eq!((fleet.run(100), fleet.maps.len()), (4, maps));
+#[test]
+fn a_node_that_has_recovered_comes_back_only_if_there_is_work_for_it() {
+    let mut fleet = Fleet { load: 8 * 15, stalls: [(3, 200)].into(), ..Fleet::of(8) };
+    assert_eq!(fleet.run(10), 7);
+    fleet.stalls.clear();
+    assert_eq!(fleet.run(100), 7);
+    fleet.load = 8 * 30;
+    assert_eq!([2, 1].map(|seconds| fleet.run(seconds)), [7, 8]);
+}
+
+#[test]
+fn an_owner_that_a_rival_lists_as_late_is_not_taken_back_for_ever() {
+    let mut fleet = Fleet { load: 4 * 35, ..Fleet::of(4) };
+    let all = fleet.owners();
+    fleet.layout.late = all.iter().copied().take(2).collect();
+    fleet.layout.owners = Some(all.into_iter().collect());
+    assert_eq!(fleet.run(60), 4);
+    assert!(fleet.maps.len() <= 1, "{:?}", fleet.maps);
+}
+
+#[test]
+fn a_node_that_is_late_whenever_it_owns_is_tried_ever_more_seldom() {
+    let mut fleet = Fleet { load: 8 * 30, ..Fleet::of(8) };
+    let mut tries = |seconds| {
+        for _ in 0..seconds {
+            fleet.stalls = [(3, if fleet.late().is_empty() { 200 } else { 0 })].into();
+            fleet.run(1);
+        }
+        fleet.maps.drain(..).filter(|it| matches!(it, Reason::Late { .. })).count()
+    };
+    assert_eq!([120, 600, 1200].map(&mut tries), [4, 3, 2]);
+}
+
+#[test]
+fn soon_after_one_is_struck_off_the_next_must_be_twice_as_late() {
+    let mut fleet = Fleet { load: 8 * 30, stalls: [(3, 100)].into(), ..Fleet::of(8) };
+    assert_eq!(fleet.run(10), 7);
+    fleet.stalls.extend([(4, 100), (5, 160)]);
+    assert_eq!([5, 50, 10].map(|seconds| fleet.run(seconds)), [6, 6, 5]);
+}
+
+/// As on sixteen virtual machines, where some other one was late every quarter of a minute.
+#[test]
+fn lateness_that_goes_from_machine_to_machine_uses_up_no_nodes() {
+    for (nodes, on_each, data) in [(16, 1, 0), (64, 4, 0), (64, 4, 10_000), (200, 4, 10_000)] {
+        let mut fleet = Fleet { load: 16 * 35, is_large: data > 0, ..Fleet::on_machines(nodes, on_each) };
+        fleet.run(1);
+        fleet.data = data;
+        let owners = fleet.run(20);
+        for turn in 0..12 {
+            let machine = fleet.owners().iter().cycle().nth(7 * turn).unwrap().0 / on_each;
+            fleet.stalls = (0..on_each).map(|it| (machine * on_each + it, 200)).collect();
+            assert!(fleet.run(20) >= owners - 4, "{nodes}, {turn}: {:?}", fleet.maps);
+            assert!(fleet.owners().iter().all(|it| it.0 / on_each != machine), "{nodes}, {turn}");
+            assert!(fleet.late().len() <= 6 * on_each as usize, "{nodes}, {turn}: {:?}", fleet.late());
+        }
+    }
 }
 
 #[test]
@@ -472,7 +524,28 @@ fn spares_that_are_late_as_soon_as_they_own_are_not_used_up() {
             fleet.stalls = late.map(|it| (it.0, 200)).collect();
             fleet.run(1);
         }
-        (fleet.owners().len(), fleet.late().len())
+        let strikes = fleet.maps.iter().filter(|it| matches!(it, Reason::Late { .. })).count();
+        (fleet.owners().len(), fleet.late().len(), strikes)
     };
-    assert_eq!([50, 500].map(&mut run), [(40, 8), (40, 48)]);
+    // Their places change hands once a minute.
+    assert_eq!([50, 500].map(&mut run), [(40, 8, 1), (40, 16, 9)]);
+}
+
+#[test]
+fn a_machine_that_has_recovered_gets_its_share_of_owners_only_in_calm_times() {
+    let mut fleet = Fleet { load: 400, is_large: true, ..Fleet::on_machines(64, 4) };
+    fleet.run(1);
+    let first = fleet.owners().first().unwrap().0;
+    fleet.stalls = [(first, 200)].into();
+    fleet.run(5);
+    fleet.data = 10_000;
+    assert_eq!(fleet.run(5), 40);
+    fleet.stalls.clear();
+    fleet.run(60);
+    fleet.stalls = [(fleet.owners().last().unwrap().0, 200)].into();
+    let mut neighbours = |seconds| {
+        fleet.run(seconds);
+        fleet.owners().iter().filter(|it| it.0 / 4 == first / 4).count()
+    };
+    assert_eq!([5, 500, 200].map(&mut neighbours), [1, 1, 2]);
 }

@@ -2,17 +2,20 @@
 //!
 //! Lateness counts only beside that of the other owners. So when all are late together nothing moves, and when several are,
 //! the worst go first, for as long as the rest have room. Spares are no measure, since a node with little to do is seldom late.
+//!
+//! A host withholds processors for seconds or minutes, and then another host does. So a node that was struck off is wanted
+//! back as soon as it has [recovered](Trend::has_recovered), or the owners would dwindle until the late ones had to stay.
 
 use std::collections::BTreeSet;
 
-use protocol::NodeId;
+use protocol::{Layout, NodeId};
 
 use super::{
     AT_EASE, BUSY, Candidate, FULL, LASTS, PATIENCE, Plan, RESTS, Reason, Rules, SATURATED, Survey, Totals,
     Trend,
-    owners::{Choice, needed},
+    owners::{Choice, needed, useful},
 };
-use crate::rpc::workload::{Lateness, Report, Workload};
+use crate::rpc::workload::{Lateness, Workload};
 
 /// A node that loses this in most seconds is very late, and makes payments miss their limit. Only that counts if its data would
 /// be cold elsewhere. Likewise among nodes that share a machine: they take turns at waiting for its processors, so only what
@@ -26,8 +29,6 @@ const FEW: usize = 8;
 const STEADY_MILLIS: f32 = 20.0;
 /// It must also be so many times as late as those that would get its work.
 const MARGIN: f32 = 3.0;
-/// A spare's lateness says something of its machine if it does one part in so many of an owner's work.
-const WORKS: u16 = 8;
 /// A cluster with fewer transactions a second has few that meet a stall, and moves nothing for that.
 pub const LEAST_RATE: u32 = 100;
 
@@ -71,10 +72,11 @@ impl Standard {
     }
 }
 
-/// Whether it is well short of being late.
+/// Whether it is well short of being late. A lull of some seconds does not make up for a bad minute.
 pub fn is_steady(survey: Survey, node: &Candidate) -> bool {
-    let both = Standard::beside(survey, node).zip(node.workload());
-    both.is_none_or(|(standard, it)| !standard.is_missed_by(it, 0.5))
+    let Some((standard, it)) = Standard::beside(survey, node).zip(node.workload()) else { return true };
+    let was_late = it.lateness.mean > standard.mean.max(LATE_ON_AVERAGE / 2.0) && !standard.is_of_neighbours;
+    !was_late && !standard.is_missed_by(it, 0.5)
 }
 
 pub fn is_much_steadier(one: &Candidate, than: &Candidate) -> bool {
@@ -83,7 +85,7 @@ pub fn is_much_steadier(one: &Candidate, than: &Candidate) -> bool {
     one.machine() != than.machine() && theirs.lateness.lasting() >= STEADY_MILLIS.max(MARGIN * worst)
 }
 
-/// No spare takes a late owner's place unless the load needs one. Its groups then go to the heirs that are warm for them.
+/// Nobody takes a late owner's place unless the load needs one. Its groups then go to the heirs that are warm for them.
 pub fn strike_off(survey: Survey, totals: Totals, trend: &Trend) -> Option<Plan> {
     // Owners that are overrun jam each other, and so seem to have room for a moment.
     if trend.needed_for.is_some_and(|seconds| seconds < 2 * PATIENCE) {
@@ -92,15 +94,15 @@ pub fn strike_off(survey: Survey, totals: Totals, trend: &Trend) -> Option<Plan>
     let named =
         survey.owners_reports().filter(|(it, _)| survey.layout.names(it.id) && survey.rate() >= LEAST_RATE);
     let named = named.filter(|(_, it)| it.workload.lateness.usual() >= LATE_ON_AVERAGE);
+    // Where one machine after another is late, most spells are over before a move has paid for itself.
+    let share = if trend.struck_for.is_some_and(|seconds| seconds < 2 * PATIENCE) { 2.0 } else { 1.0 };
     let mut late = Vec::from_iter(named.filter_map(|(node, report)| {
         let (standard, lateness) = (Standard::beside(survey, node)?, report.workload.lateness);
-        let is_very_late = standard.is_far_missed_by(report.workload, 1.0);
-        standard.is_missed_by(report.workload, 1.0).then_some((
-            node,
-            lateness.usual(),
-            standard,
-            is_very_late,
-        ))
+        let is_very_late =
+            standard.is_far_missed_by(report.workload, 1.0) && lateness.recent() >= share * VERY_LATE_MILLIS;
+        let is_late =
+            is_very_late || standard.is_missed_by(report.workload, 1.0) && !report.workload.outgrows_memory;
+        is_late.then_some((node, lateness.usual(), standard, is_very_late))
     }));
     late.sort_by(|one, other| other.3.cmp(&one.3).then(other.1.total_cmp(&one.1)));
     let &(_, _, standard, is_urgent) = late.first()?;
@@ -111,17 +113,21 @@ pub fn strike_off(survey: Survey, totals: Totals, trend: &Trend) -> Option<Plan>
     } else {
         return None;
     }
-    let is_fit = |it: &&Candidate| {
-        !survey.owners.contains(&it.id)
-            && !survey.layout.late.contains(&it.id)
-            && it.report.is_some()
-            && is_steady(survey, it)
-    };
     // A spare always looks steady, and is at its latest while it opens cold databases. So it gets time to show what it is, and
     // once more have failed than own, the rest will do no better.
-    let may_replace = trend.replaced_for.is_none_or(|seconds| seconds >= 2 * PATIENCE)
-        && survey.layout.late.len() <= totals.owners;
-    let spares = if may_replace { Vec::from_iter(survey.nodes.iter().filter(is_fit)) } else { Vec::new() };
+    let has_waited = |seconds| trend.replaced_for.is_none_or(|it| it >= seconds);
+    let is_new = late.iter().any(|(node, ..)| trend.replacements.contains(&node.id));
+    let may_try_spares =
+        has_waited(if is_new { 2 * PATIENCE } else { RESTS }) && survey.layout.late.len() <= totals.owners;
+    // One that has recovered is no warmer than a spare if its data does not fit in memory.
+    let is_cold = survey.owners_reports().any(|(_, it)| it.workload.outgrows_memory);
+    let may_try_recovered = has_waited(if is_new && is_cold { 2 * PATIENCE } else { RESTS });
+    let is_fit = |it: &&Candidate| match survey.layout.late.contains(&it.id) {
+        _ if survey.owners.contains(&it.id) || it.report.is_none() => false,
+        true => may_try_recovered && trend.has_recovered(it.id),
+        false => may_try_spares && is_steady(survey, it),
+    };
+    let spares = Vec::from_iter(survey.nodes.iter().filter(is_fit));
     let fewest =
         totals.load.div_ceil(if is_urgent { BUSY } else { AT_EASE }).max(totals.owners_for_data(FULL)).max(1);
     // A map that leaves out most nodes must list its owners, which would keep nodes that join from owning.
@@ -129,31 +135,62 @@ pub fn strike_off(survey: Survey, totals: Totals, trend: &Trend) -> Option<Plan>
         if survey.layout.owners.is_none() { fewest.max(survey.nodes.len().div_ceil(2)) } else { fewest };
     late.truncate((totals.owners + spares.len()).saturating_sub(fewest));
 
-    let (mut layout, struck) =
-        (survey.layout.clone(), BTreeSet::from_iter(late.iter().map(|(it, ..)| it.id)));
-    layout.late.extend(&struck);
-    if let Some(named) = &mut layout.owners {
-        let stay = survey.owners_reports().map(|(it, _)| it).filter(|it| !struck.contains(&it.id));
-        let owners = &*named - &struck;
-        let count =
-            owners.len() + needed(totals).min(totals.owners).saturating_sub(totals.owners - struck.len());
-        *named = Choice::new(survey, &layout.late, stay.chain(spares).collect(), owners).resize(count).owners;
+    let mut layout = survey.layout.clone();
+    for (node, ..) in &late {
+        layout.late.insert(node.id);
+        layout.owners.iter_mut().for_each(|owners| _ = owners.remove(&node.id));
     }
+    let wanted = needed(totals).max(fewest).min(totals.owners);
+    add_owners(survey, trend, &mut layout, spares, wanted.saturating_sub(totals.owners - late.len()));
     let nodes = Vec::from_iter(late.iter().map(|(it, millis, ..)| (it.address.clone(), *millis as u16)));
     (!nodes.is_empty())
         .then(|| Plan::new(layout, Reason::Late { nodes, others: standard.recent.max(standard.mean) as u16 }))
 }
 
-/// Those that have long been steady may own again. So must the least late, if the owners cannot do without.
+/// Makes owners of the best `count` of the `spares`, though they were struck off.
+fn add_owners<'a>(
+    survey: Survey<'a>,
+    trend: &Trend,
+    layout: &mut Layout,
+    spares: Vec<&'a Candidate>,
+    count: usize,
+) {
+    let stay = Vec::from_iter(
+        survey.nodes.iter().filter(|it| survey.owners.contains(&it.id) && layout.names(it.id)),
+    );
+    let owners = BTreeSet::from_iter(stay.iter().map(|it| it.id));
+    let choice = Choice::new(survey, &trend.still_late(layout), [stay, spares].concat(), owners.clone());
+    for id in &choice.resize(owners.len() + count).owners - &owners {
+        layout.late.remove(&id);
+        layout.owners.iter_mut().for_each(|owners| _ = owners.insert(id));
+    }
+}
+
+/// Those that have recovered own again if there is work for them. So must the least late, if the owners cannot do without.
 pub fn take_back(survey: Survey, totals: Totals, trend: &Trend, rules: Rules) -> Option<Plan> {
     let mut layout = survey.layout.clone();
     layout.late.retain(|id| trend.steady_for.get(id).is_none_or(|&seconds| seconds < rules.calm_for));
     if layout.late != survey.layout.late {
         return Some(Plan::new(layout, Reason::Steady));
     }
+    let mut late = Vec::from_iter(survey.nodes.iter().filter(|it| layout.late.contains(&it.id)));
+    let recovered =
+        Vec::from_iter(late.iter().copied().filter(|it| it.report.is_some() && trend.has_recovered(it.id)));
+    if trend.short_for >= LASTS && !recovered.is_empty() {
+        add_owners(
+            survey,
+            trend,
+            &mut layout,
+            recovered,
+            useful(totals, rules).saturating_sub(totals.owners),
+        );
+        // A rival's map may list a node as both late and an owner.
+        if layout != *survey.layout {
+            return Some(Plan::new(layout, Reason::Recovered));
+        }
+    }
     let short =
         totals.load.div_ceil(SATURATED).max(totals.owners_for_data(100)).saturating_sub(totals.owners);
-    let mut late = Vec::from_iter(survey.nodes.iter().filter(|it| layout.late.contains(&it.id)));
     if short == 0 || late.is_empty() || trend.pressed_for < LASTS {
         return None;
     }
@@ -163,38 +200,6 @@ pub fn take_back(survey: Survey, totals: Totals, trend: &Trend, rules: Rules) ->
         layout.owners.iter_mut().for_each(|owners| _ = owners.insert(node.id));
     }
     Some(Plan::new(layout, Reason::Needed))
-}
-
-/// Lateness changes by the minute. So where no more can be struck off, the latest owner changes places with one that was.
-pub fn exchange(survey: Survey, trend: &Trend) -> Option<Plan> {
-    let by_lateness = |one: &(_, &Report), other: &(_, &Report)| {
-        one.1.workload.lateness.usual().total_cmp(&other.1.workload.lateness.usual())
-    };
-    let (worst, theirs) =
-        survey.owners_reports().filter(|(it, _)| survey.layout.names(it.id)).max_by(by_lateness)?;
-    // One that has little to do would look steadier than any owner.
-    let is_fit = |(it, report): &(&Candidate, &Report)| {
-        trend.struck_for.get(&it.id).is_some_and(|&seconds| seconds >= PATIENCE)
-            && it.machine() != worst.machine()
-            && report.workload.busy >= theirs.workload.busy / WORKS
-    };
-    let (best, its) = survey.reports().filter(is_fit).min_by(by_lateness)?;
-    let least = if theirs.workload.outgrows_memory { VERY_LATE_MILLIS } else { LATE_ON_AVERAGE };
-    let [theirs, its] = [theirs, its].map(|it| it.workload.lateness);
-    let is_worth_it =
-        theirs.lasting() >= least && theirs.recent() >= MARGIN * its.mean.max(its.reached_in(2));
-    (is_worth_it && trend.settled_for >= RESTS && survey.rate() >= LEAST_RATE).then_some(())?;
-
-    let mut layout = survey.layout.clone();
-    layout.late.remove(&best.id);
-    layout.late.insert(worst.id);
-    if let Some(owners) = &mut layout.owners {
-        owners.remove(&worst.id);
-        owners.insert(best.id);
-    }
-    let [out, into] =
-        [(worst, theirs), (best, its)].map(|(node, it)| (node.address.clone(), it.usual() as u16));
-    Some(Plan::new(layout, Reason::Exchanged { out, into }))
 }
 
 /// Every payment waits for the sequencer. It needs no data, so a spare will do.

@@ -55,6 +55,12 @@ pub fn needed(totals: Totals) -> usize {
     load.div_ceil(LOAD_AIM).max(totals.owners_for_data(FULLNESS_AIM)).max(1)
 }
 
+/// Each hop to a busy owner takes longer, and first locks then jam at a lower rate. Avoiding that is not worth a spare's cold
+/// cache, or a larger bill than a new cluster's, but it is worth having back a node that has recovered.
+pub fn useful(totals: Totals, rules: Rules) -> usize {
+    needed(totals).max(totals.load.div_ceil(QUIET).min(rules.first_owners))
+}
+
 pub fn is_quiet(totals: Totals) -> bool {
     totals.has_all && totals.busy < QUIET * totals.owners && needed(totals) < totals.owners
 }
@@ -63,7 +69,10 @@ pub fn resize(survey: Survey, totals: Totals, trend: &Trend, rules: Rules) -> Op
     let named = survey.layout.owners.as_ref();
     let kept =
         BTreeSet::from_iter(named.into_iter().flatten().copied().filter(|&id| survey.node(id).is_some()));
-    let nodes = Vec::from_iter(survey.nodes.iter().filter(|it| !survey.layout.late.contains(&it.id)));
+    // Owners that crowd on the few machines which were never late make each other late.
+    let is_pressed = trend.pressed_for >= LASTS && named.is_some();
+    let late = if is_pressed { trend.still_late(survey.layout) } else { survey.layout.late.clone() };
+    let nodes = Vec::from_iter(survey.nodes.iter().filter(|it| !late.contains(&it.id)));
 
     let (count, reason) = if named.is_none() && nodes.len() > rules.first_owners {
         // Where there is much to move, as after an upgrade, it moves a little at a time.
@@ -77,14 +86,16 @@ pub fn resize(survey: Survey, totals: Totals, trend: &Trend, rules: Rules) -> Op
         (needed(totals).max(now - now.div_ceil(8).min(now)), Reason::Quiet(totals.mean(totals.busy)))
     } else if trend.absent_for.values().any(|&seconds| seconds >= PATIENCE) && kept.len() < nodes.len() {
         (named?.len(), Reason::Absent)
-    } else if named == Some(&kept) {
+    } else if named == Some(&kept) && trend.struck_for.is_none_or(|seconds| seconds >= rules.calm_for) {
+        // Any sooner, each machine that recovers would add to the moves that the next late one causes.
         (kept.len(), Reason::SharedMachines)
     } else {
         return None;
     };
-    let owners = Choice::new(survey, &survey.layout.late, nodes, kept).resize(count).spread().owners;
+    let owners = Choice::new(survey, &late, nodes, kept).resize(count).spread().owners;
+    let late = &survey.layout.late - &owners;
     (named != Some(&owners))
-        .then(|| Plan::new(Layout { owners: Some(owners), ..survey.layout.clone() }, reason))
+        .then(|| Plan::new(Layout { owners: Some(owners), late, ..survey.layout.clone() }, reason))
 }
 
 pub struct Choice<'a> {
@@ -92,6 +103,8 @@ pub struct Choice<'a> {
     pub owners: BTreeSet<NodeId>,
     /// Those that have a late node, unless all do. Their other nodes look steady only because they have little to do.
     late_machines: BTreeSet<&'a str>,
+    /// Those among the `nodes` have recovered. They would get their old groups, for which their disks are warm.
+    struck: &'a BTreeSet<NodeId>,
 }
 
 impl<'a> Choice<'a> {
@@ -106,7 +119,7 @@ impl<'a> Choice<'a> {
         if nodes.iter().all(|it| late_machines.contains(it.machine())) {
             late_machines.clear();
         }
-        Self { nodes, owners, late_machines }
+        Self { nodes, owners, late_machines, struck: &survey.layout.late }
     }
 
     /// The spare that would make the best owner, and the worst owner. Each comes with the number of other owners on its machine,
@@ -122,7 +135,8 @@ impl<'a> Choice<'a> {
             if !owns && self.late_machines.contains(it.machine()) {
                 neighbours += self.nodes.len();
             }
-            (neighbours, it.unsteadiness(), Reverse(it.workload().map(|it| it.groups)), it.id)
+            let is_cold = !owns && !self.struck.contains(&it.id);
+            (neighbours, is_cold, it.unsteadiness(), Reverse(it.workload().map(|it| it.groups)), it.id)
         };
         let ends = [spares.into_iter().map(rank).min(), owners.into_iter().map(rank).max()];
         ends.map(|end| end.map(|(neighbours, .., id)| (neighbours, id)))

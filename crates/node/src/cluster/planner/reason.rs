@@ -19,11 +19,7 @@ pub enum Reason {
     },
     Steady,
     Needed,
-    /// Each with its lateness.
-    Exchanged {
-        out: (Arc<str>, u16),
-        into: (Arc<str>, u16),
-    },
+    Recovered,
     Uneven {
         node: Arc<str>,
         load: u16,
@@ -60,12 +56,7 @@ impl fmt::Display for Reason {
             }
             Self::Steady => write!(f, "a late node had long been steady"),
             Self::Needed => write!(f, "the owners had too much work to do without a late node"),
-            Self::Exchanged { out: (out, more), into: (into, less) } => {
-                write!(
-                    f,
-                    "{out} lost {more} ms a second to stalls, and {into}, which had been struck off, only {less}"
-                )
-            }
+            Self::Recovered => write!(f, "a late node was steady again, and the owners had work for it"),
             Self::Uneven { node, load, mean, moved } => {
                 write!(f, "{node} was {load}% busy and the mean was {mean}%, so {moved} groups moved")
             }

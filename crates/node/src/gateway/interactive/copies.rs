@@ -10,7 +10,7 @@ use front::{CopiedStep, Routed, SharedCopy};
 use protocol::ShardId;
 
 use super::Interactive;
-use crate::rpc::message::Footing;
+use crate::rpc::message::StartPoint;
 
 impl Interactive {
     /// A version that was in effect before its snapshots were taken, and still is, belongs in them. A newer one may not.
@@ -43,7 +43,7 @@ impl Interactive {
             touched.steps.adopt(statement, digest, self.savepoints);
             (touched.terms, touched.revealed) = (terms, true);
             // Its pin has not run that step.
-            touched.footing = Footing::Tip;
+            touched.start_point = StartPoint::Tip;
             self.copied.must_move = true;
         }
         let steps = self.touched.iter_mut().flat_map(|touched| &mut touched.steps.all);

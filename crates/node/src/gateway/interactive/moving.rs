@@ -10,7 +10,7 @@ use sql::Statement;
 
 use super::Interactive;
 use crate::rpc::{
-    message::{Early, Footing, Notice, Reply, Reveal, Task},
+    message::{Early, Notice, Reply, Reveal, StartPoint, Task},
     plan::{Results, Token},
     refusal::{Cause, Refusal},
 };
@@ -31,7 +31,7 @@ impl Interactive {
             return Err(Cause::Conflict.into());
         } else if self.touched.iter().enumerate().all(|(at, touched)| at == index || !touched.revealed) {
             let reveal = Reveal { early: Early::Nothing, when_settled: true };
-            return match self.step_from(Footing::Newest, index, statements, reveal, cancel).await? {
+            return match self.step_from(StartPoint::Newest, index, statements, reveal, cancel).await? {
                 Reply::Results(results) => {
                     self.touched[index].revealed = true;
                     Ok(results.into_inner())
@@ -57,7 +57,7 @@ impl Interactive {
         self.touched[index].add_steps_to(&mut part, self.revisable());
         let (part, reveal) = (Arc::new(part), Reveal { early: Early::Nothing, when_settled: false });
         for _ in 0..ATTEMPTS {
-            let lock = Task::Step { part: part.clone(), pin, footing: Footing::Newest, reveal };
+            let lock = Task::Step { part: part.clone(), pin, start_point: StartPoint::Newest, reveal };
             self.client.ask_cancellably(&part, lock, cancel).await?;
             match self.snapshot_jointly(index, statements, cancel).await {
                 Err(Refusal::Outdated) => {}

@@ -13,7 +13,7 @@ use sql::Statement;
 
 use super::{Interactive, perhaps_outdated};
 use crate::rpc::{
-    message::{Early, Footing, Reply, Reveal, Task},
+    message::{Early, Reply, Reveal, StartPoint, Task},
     plan::Results,
     refusal::{Cause, Refusal},
 };
@@ -62,7 +62,7 @@ impl Interactive {
             Err(Refusal::Outdated) => {
                 // This shard moves alone, and may do so though we never hear of it.
                 self.touched[index].is_provisional = self.touched[index].revealed;
-                self.step_from(Footing::Newest, index, statements, AT_ONCE, cancel).await
+                self.step_from(StartPoint::Newest, index, statements, AT_ONCE, cancel).await
             }
             reply => reply,
         };

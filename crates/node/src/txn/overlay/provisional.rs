@@ -29,7 +29,7 @@ impl Overlays {
     }
 
     /// Whether the pin's definitions and rights are sure to hold. A role must see no row by a grant that is then aborted, or
-    /// by a row that a policy goes by. Nor may it go on reading at an owner whose successor has revoked its rights.
+    /// by a row that a policy, or another role's view or function, goes by. Nor may it go on reading at an owner whose successor has revoked its rights.
     pub(super) async fn has_proven_rights(
         &self,
         shard: &Shard,
@@ -61,7 +61,9 @@ impl Overlays {
             )
         };
         let both = read(&base.state).await?.zip(read(&settled).await?);
-        Ok(both.is_some_and(|(shown, settled)| shown.has_rights_of(&settled) && !shown.has_row_security()))
+        let Some((shown, settled)) = both else { return Ok(false) };
+        let borrows_rows = part.statements.iter().any(|statement| shown.lends_rows_to(statement));
+        Ok(shown.has_rights_of(&settled) && !shown.has_row_security() && !borrows_rows)
     }
 
     /// The next is asked for in good time, so only the first step after a lull has to wait.

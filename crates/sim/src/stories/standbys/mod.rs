@@ -425,6 +425,14 @@ pub async fn a_slot_follows_to_the_standby(cluster: &Cluster) -> Step {
     }
     regions.start_nodes().await;
     regions.compare(moment).await?;
+    // By its time, this one could be the standby's own.
+    shop.query("UPDATE t SET v = 'late' WHERE n < 4").await.map_err(wrong)?;
+    let (_, late) = next_in_feed(cluster, positions[3].1).await?.map_err(wrong)?;
+    let expect_refusal = async |position| match next_in_feed(&regions.standby, position).await? {
+        Err(failure) if failure.code() == Some("55000") => Ok(()),
+        other => Err(wrong(format!("a position among the lost commits gave {other:?}"))),
+    };
+    expect_refusal(late).await?;
     for pair in positions[..3].windows(2) {
         let found = next_in_feed(&regions.standby, pair[0].1).await?.map_err(wrong)?;
         if found != pair[1] {
@@ -434,10 +442,38 @@ pub async fn a_slot_follows_to_the_standby(cluster: &Cluster) -> Step {
             )));
         }
     }
-    match next_in_feed(&regions.standby, positions[3].1).await? {
-        Err(failure) if failure.code() == Some("55000") => Ok(()),
-        other => Err(wrong(format!("a position among the lost commits gave {other:?}"))),
+    expect_refusal(positions[3].1).await?;
+    // The consumer has confirmed nothing, and goes on from a position of the standby's own.
+    let mut shop = regions.standby.log_in_to(0, "shop").await.map_err(wrong)?;
+    let mut position = positions[2].1;
+    for rows in [5, 6] {
+        shop.query(&format!("UPDATE t SET v = 'own' WHERE n <= {rows}")).await.map_err(wrong)?;
+        let (found, end) = next_in_feed(&regions.standby, position).await?.map_err(wrong)?;
+        position =
+            (found == rows).then_some(end).ok_or_else(|| wrong(format!("{found} of {rows} rows came")))?;
     }
+    Ok(())
+}
+
+/// One database has so many snapshots in a long window that its owner cuts the answer for that slice short.
+pub async fn a_shipper_catches_up_in_slices(cluster: &Cluster) -> Step {
+    cluster.open_shop().await?;
+    let mut regions = Regions::seed(cluster, super::trio).await?;
+    regions.part_bytes = PAGE_SIZE;
+    cluster.workload.start();
+    for round in 0..120 {
+        cluster.insist(&format!("UPDATE shop.t SET v = md5(v) WHERE n % 20 = {}", round % 20)).await?;
+        cluster.sleep(millis(500)).await;
+    }
+    regions.start_nodes().await;
+    let _shipper = regions.ship(CLIENTS);
+    regions.catch_up().await?;
+    regions.compare(regions.promote().await?).await
+}
+
+pub fn prepare_many_snapshots(setup: &mut Setup) {
+    super::copies::keeping_everything(setup);
+    (setup.node.snapshot_after, setup.shape.clients, setup.shape.pause) = (millis(100), 2, millis(200));
 }
 
 pub fn prepare_prompt_erasure(setup: &mut Setup) {

@@ -8,7 +8,7 @@ use crate::{Answer, Command};
 
 /// What a run had come to when it stopped for a shortage.
 #[derive(Debug)]
-pub struct Prelude {
+pub struct PartialRun {
     /// Those of the statements before the shortage, and one more that only lists locks.
     pub answers: Vec<Answer>,
     /// So many of those, at the end, were free and are not to be waited for. A made-up value may be in their keys, or their
@@ -18,7 +18,7 @@ pub struct Prelude {
 
 /// Begins at the first value that a run lacks.
 pub(super) struct Lacking {
-    /// Each with whether it is [tentative](Prelude::tentative).
+    /// Each with whether it is [tentative](PartialRun::tentative).
     locks: Vec<(Wanted, bool)>,
     /// How many of those came before the latest value.
     needed: usize,
@@ -52,7 +52,7 @@ impl Lacking {
         !self.has_met_lock
     }
 
-    pub fn after(mut self, earlier: &[Answer]) -> Prelude {
+    pub fn after(mut self, earlier: &[Answer]) -> PartialRun {
         // A row's outputs are worked out before its lock is noted. PostgreSQL does that again once it has the lock.
         self.needed += self.locks[self.needed..].iter().take_while(|it| !it.1).count();
         let (locks, mut own) = (&mut self.locks[..self.needed], Answer::counted(Command::Select, 0));
@@ -60,6 +60,6 @@ impl Lacking {
         own.locks = locks.iter().map(|it| it.0).collect();
         own.guarded = self.has_handlers.then(Box::default);
         let tentative = locks.iter().filter(|it| it.1).count();
-        Prelude { answers: earlier.iter().cloned().chain([own]).collect(), tentative }
+        PartialRun { answers: earlier.iter().cloned().chain([own]).collect(), tentative }
     }
 }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use protocol::{Epoch, GroupId, ShardId};
 
 use super::row_locks::{Claimant, Holder, RowLocks};
-use crate::rpc::plan::{Bequest, Claim, Token};
+use crate::rpc::plan::{Claim, LockTransfer, Token};
 
 struct Kept {
     shard: (ShardId, Epoch),
@@ -22,12 +22,12 @@ struct Kept {
 }
 
 #[derive(Default)]
-pub struct Bequests(Mutex<Map<Token, Vec<Kept>>>);
+pub struct LockTransfers(Mutex<Map<Token, Vec<Kept>>>);
 
-impl Bequests {
-    pub fn accept(&self, shard: &ShardId, epoch: Epoch, bequests: Vec<Bequest>) {
+impl LockTransfers {
+    pub fn accept(&self, shard: &ShardId, epoch: Epoch, lock_transfers: Vec<LockTransfer>) {
         let locks = Arc::<RowLocks>::default();
-        for Bequest { claim, process, granted } in bequests {
+        for LockTransfer { claim, process, granted } in lock_transfers {
             let holder = locks.enter(claim.token);
             holder.inherit(
                 Claimant { transaction: claim.token, process, node: Some(claim.node), is_firm: false },

@@ -1,10 +1,10 @@
 //! Keeps views and SECURITY DEFINER functions from lending rights that their owners have lost.
 //!
 //! A database has only a note of each owner's standing, and a REVOKE cannot visit every database. So after each change of
-//! the roles, a node asks a database who its *lenders* are and reads those roles. Statements carry the result in the notes' place.
+//! the roles, a node asks a database who its *definers* are and reads those roles. Statements carry the result in the notes' place.
 //! They carry the dropped roles too, so that no dump gives their grants to a namesake.
 //!
-//! Most databases have no lenders, and the platform uses thousands. So for the platform we ask only once a database has
+//! Most databases have no definers, and the platform uses thousands. So for the platform we ask only once a database has
 //! [said](sql::asking) that it needs them.
 
 use std::{sync::Arc, time::Duration};
@@ -21,10 +21,10 @@ const ASK_EVERY: Duration = Duration::from_secs(60);
 /// Beyond this a node forgets them all.
 const MOST_DATABASES: usize = 200_000;
 
-pub(super) type Known = Map<Arc<str>, Lenders>;
+pub(super) type Known = Map<Arc<str>, DefinerRoles>;
 
 #[derive(Clone)]
-pub(super) struct Lenders {
+pub(super) struct DefinerRoles {
     roles: Arc<[Actor]>,
     /// The database's answer.
     digest: [u8; 16],
@@ -33,20 +33,20 @@ pub(super) struct Lenders {
     asked: Instant,
 }
 
-impl Lenders {
+impl DefinerRoles {
     fn go_with(&self, statement: &mut Statement) {
         if !self.roles.is_empty() {
-            Arc::make_mut(statement.settings.get_or_insert_default()).lenders = Some(self.roles.clone());
+            Arc::make_mut(statement.settings.get_or_insert_default()).definers = Some(self.roles.clone());
         }
     }
 }
 
 impl Access<'_> {
-    /// Tells a confined statement of its database's lenders. False if they must be looked up first. A statement that
+    /// Tells a confined statement of its database's definers. False if they must be looked up first. A statement that
     /// `is_wary` could not be run again, or may show who has which rights.
-    pub fn supply_lenders(&self, database: &str, statement: &mut Statement, is_wary: bool) -> bool {
+    pub fn supply_definers(&self, database: &str, statement: &mut Statement, is_wary: bool) -> bool {
         let roles = self.hold.roles;
-        match roles.lenders.read().get(database) {
+        match roles.definers.read().get(database) {
             _ if statement.naming.manages_database || database.starts_with("pg_") => true,
             Some(known) => {
                 known.go_with(statement);
@@ -57,28 +57,28 @@ impl Access<'_> {
     }
 
     /// Has the next statement look them up.
-    pub fn doubt_lenders(&self, database: &str) {
+    pub fn doubt_definers(&self, database: &str) {
         let asked = self.hold.roles.host.now();
-        self.keep_lenders(
+        self.keep_definers(
             database.into(),
-            Lenders { roles: Arc::default(), digest: [0; 16], generation: None, asked },
+            DefinerRoles { roles: Arc::default(), digest: [0; 16], generation: None, asked },
         );
     }
 
     /// After a definition, which may have made a new one.
-    pub fn forget_lenders(&self, database: &str) {
-        self.hold.roles.lenders.write().remove(database);
+    pub fn forget_definers(&self, database: &str) {
+        self.hold.roles.definers.write().remove(database);
     }
 
-    fn keep_lenders(&self, database: Arc<str>, lenders: Lenders) {
-        let mut known = self.hold.roles.lenders.write();
+    fn keep_definers(&self, database: Arc<str>, definers: DefinerRoles) {
+        let mut known = self.hold.roles.definers.write();
         if known.len() == MOST_DATABASES {
             known.clear();
         }
-        known.insert(database, lenders);
+        known.insert(database, definers);
     }
 
-    pub async fn look_up_lenders(
+    pub async fn look_up_definers(
         &self,
         backend: &mut impl Backend,
         Routed { database, statement, terms }: &mut Routed,
@@ -89,14 +89,14 @@ impl Access<'_> {
         let question = question(database.clone(), terms.clone());
         let Some(answer) = grant::ask_first(backend, question, cancel).await? else { return Ok(()) };
         let digest = answer.digest();
-        let old = cache.lenders.read().get(database).cloned();
+        let old = cache.definers.read().get(database).cloned();
         let roles = match old.filter(|old| (old.generation, old.digest) == (generation, digest)) {
             Some(unchanged) => unchanged.roles,
             None => standings(backend, database, &answer).await?,
         };
-        let found = Lenders { roles, digest, generation, asked };
+        let found = DefinerRoles { roles, digest, generation, asked };
         found.go_with(statement);
-        self.keep_lenders(database.clone(), found);
+        self.keep_definers(database.clone(), found);
         Ok(())
     }
 }
@@ -117,7 +117,7 @@ pub(super) fn notes_in(listed: &sql::Answer) -> Vec<(u64, bool, Arc<str>)> {
     store::rows(listed).flat_map(|[array]| store::names_in(&array)).filter_map(read_note).collect()
 }
 
-/// Of the roles that a database has listed, the lenders and the dropped ones.
+/// Of the roles that a database has listed, the definers and the dropped ones.
 async fn standings(backend: &mut impl Backend, database: &str, listed: &sql::Answer) -> Result<Arc<[Actor]>> {
     let notes = notes_in(listed);
     if notes.is_empty() {
