@@ -21,7 +21,7 @@ use crate::{
 /// Holds nothing but its envelope, whose header means the same in every format.
 pub const FORMAT_KEY: &str = "cluster/format";
 /// Raised by each release that changes what is stored, or what peers send each other.
-const NEWEST: u8 = 14;
+const NEWEST: u8 = 15;
 /// No node that writes an earlier format can run beside us. A cluster in one of those is raised to this when a node starts.
 pub const OLDEST_WRITTEN: u8 = 13;
 pub const OLDEST_READ: u8 = 9;
