@@ -1,5 +1,5 @@
-//! The shapes that the binder says in another way give PostgreSQL's rows. The tables are small, with NULLs and duplicates in
-//! every key, and one is under row security. `work.rs` counts what such shapes cost.
+//! The shapes that the binder says in another way give PostgreSQL's rows. The tables have NULLs and duplicates in every key,
+//! and some are under row security. `work.rs` counts what such shapes cost.
 
 use anyhow::Result;
 use lab::fuzz::setting;
@@ -24,8 +24,10 @@ const TABLES: &str = "
     GRANT ALL ON a, b, c, big, own, sums, hidden, drawn TO rewrites_clerk";
 
 /// What a `<name>` may become. A `#` is a small number.
+type Grammar = [(&'static str, &'static [&'static str])];
+
 #[rustfmt::skip]
-const GRAMMAR: &[(&str, &[&str])] = &[
+const GRAMMAR: &Grammar = &[
     ("statement", &[
         "SELECT a.id, <read> FROM a <join> <summary> j ON <on> WHERE <filter> <page>",
         "SELECT a.id, <read> FROM a LEFT JOIN <summary> j ON <on> WHERE <filter> ORDER BY 1, 2 <limit>",
@@ -131,10 +133,80 @@ const GRAMMAR: &[(&str, &[&str])] = &[
     ("computed", &["lower(x.t) = 't#'", "coalesce(x.r, 0) = 0", "coalesce(x.r, 0) = #", "lower(x.t) IS NULL", "lower(x.t) LIKE 't#%'", "NOT lower(x.t) LIKE 't1%'", "(lower(x.t) = 't1') IS NOT TRUE"]),
 ];
 
-fn expand(text: &str, dice: &mut StdRng) -> String {
-    let mut text = text.to_owned();
+/// Some rewrites are only for the columns in which ANALYZE has found few values, and it looks only at large tables.
+const LARGE_TABLES: &str = "
+    CREATE TABLE jobs (id int PRIMARY KEY, p int, q text, n numeric, f boolean, one int, sure int NOT NULL, at int, k int);
+    INSERT INTO jobs SELECT i, CASE WHEN i % 97 > 0 THEN i % 5 END, CASE WHEN i % 89 > 0 THEN 'q' || i % 3 END, CASE WHEN i % 83 > 0 THEN round(i % 4, i % 3) END,
+        CASE WHEN i % 79 > 0 THEN i % 7 = 0 END, 1, i % 6, CASE WHEN i % 31 > 0 THEN i * 7 % 1900 END, nullif(i % 40, 3) FROM generate_series(1, 4700) i;
+    CREATE INDEX ON jobs (p, at); CREATE INDEX ON jobs (q, p, at); CREATE INDEX ON jobs (n DESC, at); CREATE INDEX ON jobs (f, at DESC);
+    CREATE INDEX ON jobs (one); CREATE INDEX ON jobs (sure, at); CREATE INDEX ON jobs (at); CREATE INDEX ON jobs (k);
+    CREATE TABLE own (LIKE jobs INCLUDING ALL); INSERT INTO own SELECT * FROM jobs;
+    ALTER TABLE own ENABLE ROW LEVEL SECURITY; CREATE POLICY some_rows ON own USING (q = 'q1' OR q IS NULL);
+    CREATE TABLE parts (LIKE jobs INCLUDING ALL) PARTITION BY RANGE (id); CREATE TABLE early PARTITION OF parts FOR VALUES FROM (0) TO (300);
+    CREATE TABLE late PARTITION OF parts DEFAULT; INSERT INTO parts SELECT * FROM jobs;
+    CREATE TABLE keyless (LIKE jobs); INSERT INTO keyless SELECT * FROM jobs; CREATE INDEX ON keyless (p, at); CREATE INDEX ON keyless (at) WHERE p IN (1, 2);
+    CREATE TABLE few (id int PRIMARY KEY, p int, k int); CREATE INDEX ON few (k);
+    INSERT INTO few SELECT i, nullif(i % 6, 2), nullif(i * 3 % 11, 4) FROM generate_series(1, 30) i;
+    CREATE VIEW shown AS SELECT * FROM jobs WHERE p <> 1; ANALYZE; CREATE ROLE rewrites_clerk;
+    GRANT ALL ON jobs, own, parts, keyless, few, shown TO rewrites_clerk";
+
+#[rustfmt::skip]
+const LARGE_GRAMMAR: &Grammar = &[
+    ("statement", &[
+        "SELECT array(<page>)", "SELECT array(<page>)", "<page>", "<page>", "<page>", "<queue>", "<queue>", "<queue>",
+        "SELECT j.id, j.p, j.at FROM <table> j WHERE <test> ORDER BY <order> <window>",
+        "SELECT j.at + 1, (SELECT count(*) FROM few WHERE few.k = j.k) FROM <table> j WHERE <test> AND <test> ORDER BY <order> <window>",
+        "SELECT j.id, few.id FROM <table> j <join> few ON <on> WHERE <test> ORDER BY <order>, few.id <window>",
+        "SELECT j.id, few.id FROM few <join> <table> j ON <on> AND <test> WHERE <test> ORDER BY <order>, few.id <window>",
+        "SELECT few.id, array(SELECT j.id FROM <table> j WHERE j.<few> <compared> few.p AND <test> ORDER BY <order> LIMIT 3) FROM few WHERE id < 5",
+        "SELECT few.id, l.id FROM few LEFT JOIN LATERAL (SELECT j.id FROM <table> j WHERE j.k = few.k AND <test> ORDER BY <order> LIMIT 2) l ON true WHERE few.id < 6",
+        "SELECT count(*), sum(id) FROM (<page>) s WHERE id > 900 LIMIT #",
+        "SELECT count(*), sum(id) FROM jobs WHERE id IN (<page>) AND one = 1",
+        "WITH w AS (<page>) SELECT count(*), sum(w.id) FROM w <join> few ON few.id = w.id % 40",
+        "SELECT array((<page>) UNION (<page>) ORDER BY 1 LIMIT #0)",
+        "SELECT DISTINCT j.p, j.at FROM <table> j WHERE <test> ORDER BY j.p <direction>, j.at <direction> <window>",
+        "SELECT DISTINCT ON (j.p) j.p, j.id FROM <table> j WHERE <test> ORDER BY j.p <direction>, j.at <direction>, j.id LIMIT #",
+        "SELECT j.id, count(*) OVER () FROM <table> j WHERE <test> ORDER BY <order> <window>",
+        "SELECT j.p, j.f, count(*) FROM <table> j WHERE <test> GROUP BY <sets> ORDER BY 1, 2, 3 LIMIT 1#",
+        "SELECT min(j.<column>), max(j.<column>) FROM <table> j",
+        "SELECT few.id, s.least FROM few LEFT JOIN (SELECT k, min(at) AS least FROM <table> j WHERE <test> GROUP BY k) s ON s.k = few.id WHERE few.k IN (#, #) ORDER BY 1 LIMIT #",
+        "SELECT id FROM few WHERE <maybe> EXISTS (SELECT 1 FROM <table> j WHERE j.<column> = few.p AND <test>)",
+        "SELECT id FROM few WHERE id = 1# AND <maybe> p IN (SELECT j.<column> FROM <table> j WHERE <test>)",
+        "BEGIN; UPDATE jobs SET one = 1 WHERE id IN (SELECT j.id FROM <table> j WHERE <test> ORDER BY <order> LIMIT # FOR UPDATE SKIP LOCKED) RETURNING id; ROLLBACK",
+    ]),
+    ("page", &["SELECT j.id FROM <table> j WHERE <test> ORDER BY <order> <window>", "SELECT j.id FROM <table> j WHERE <test> AND <test> ORDER BY <order> <window>"]),
+    ("queue", &[
+        "SELECT j.id FROM <table> j WHERE j.p <compared> # AND <test> ORDER BY j.p <direction>, j.at <direction>, j.id <window>",
+        "SELECT j.id FROM <table> j WHERE j.n <compared> # ORDER BY j.n <direction>, j.at <direction>, j.id <window>",
+        "SELECT j.id FROM <table> j WHERE j.f IS NOT NULL ORDER BY j.f <direction>, j.at <direction>, j.id <window>",
+    ]),
+    ("table", &["jobs", "jobs", "jobs", "own", "parts", "late", "keyless", "shown"]),
+    ("test", &[
+        "true", "j.p <compared> #", "j.p <compared> #", "j.p IS NOT NULL", "j.p <maybe> BETWEEN 1 AND #", "j.<column> <compared> j.<column>", "j.<column> IS <maybe> NULL",
+        "j.<few> <maybe> IN (#, #)", "j.<few> = ANY ('{#,NULL}')", "j.n <compared> #", "j.q <compared> 'q#'", "j.q = 'q1' AND j.p <compared> #", "j.f <compared> false", "<maybe> j.f",
+        "j.one = 1", "j.at <compared> #00", "j.at BETWEEN # AND #0", "(j.p > # OR j.at < #0)", "(j.p < #) IS NOT TRUE", "j.p IS DISTINCT FROM #", "j.k = #", "(j.p, j.at) > (#, 900)",
+        "j.k IN (SELECT k FROM few WHERE p <compared> #)", "j IS NOT NULL",
+    ]),
+    ("order", &["<keys>, j.id", "<keys>, j.id", "<keys>, j.id DESC", "j.id <direction>"]),
+    ("keys", &[
+        "j.p, j.at", "j.p <direction>, j.at <direction>", "j.p <direction>, j.at <direction>", "j.q <direction>, j.p <direction>", "j.q, j.p, j.at", "j.n <direction>, j.at <direction>",
+        "j.f <direction>, j.at <direction>", "j.sure <direction>, j.at <direction>", "j.at <direction>", "j.one, j.at", "j.k <direction>, j.at",
+    ]),
+    ("direction", &["", "", "DESC", "NULLS FIRST", "DESC NULLS LAST"]),
+    ("window", &["LIMIT #", "LIMIT #", "LIMIT 1# OFFSET #0", "LIMIT 40 OFFSET 900", "LIMIT 60 OFFSET 4600", "LIMIT ALL OFFSET 4650", "LIMIT (SELECT min(k) + # FROM few)"]),
+    ("compared", &["<", "<", ">=", ">", "<>", "="]),
+    ("column", &["p", "p", "at", "k", "sure", "one"]),
+    ("few", &["p", "n", "sure"]),
+    ("maybe", &["", "NOT"]),
+    ("sets", &["j.p, j.f", "ROLLUP (j.p, j.f)"]),
+    ("join", &["JOIN", "LEFT JOIN", "RIGHT JOIN"]),
+    ("on", &["few.id = j.k", "few.k = j.k AND few.p = j.p", "few.id = j.at"]),
+];
+
+fn expand(grammar: &Grammar, dice: &mut StdRng) -> String {
+    let mut text = String::from("<statement>");
     let first = |text: &str| {
-        GRAMMAR.iter().find_map(|(name, options)| Some((text.find(&format!("<{name}>"))?, name, options)))
+        grammar.iter().find_map(|(name, options)| Some((text.find(&format!("<{name}>"))?, name, options)))
     };
     while let Some((at, name, options)) = first(&text) {
         text.replace_range(at..at + name.len() + 2, options.choose(dice).expect("no list is empty"));
@@ -146,15 +218,24 @@ fn expand(text: &str, dice: &mut StdRng) -> String {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rewritten_shapes_give_the_same_rows() -> Result<()> {
+    compare(TABLES, GRAMMAR, 1500).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pages_of_large_tables_with_nulls_have_the_same_rows() -> Result<()> {
+    compare(LARGE_TABLES, LARGE_GRAMMAR, 800).await
+}
+
+async fn compare(tables: &str, grammar: &Grammar, queries: u64) -> Result<()> {
     for (half, servers) in [(0, Servers::start().await?), (1, Servers::with_only_heaps().await?)] {
         let mut pair = servers.in_new_databases(0).await?;
-        pair.real.run(TABLES).await?;
+        pair.real.run(tables).await?;
         pair.ours.run("CREATE ROLE rewrites_clerk").await?;
-        pair.ours.run(&TABLES.replace("CREATE ROLE rewrites_clerk;", "")).await?;
+        pair.ours.run(&tables.replace("CREATE ROLE rewrites_clerk;", "")).await?;
         pair.compare_script(0, &["SET ROLE rewrites_clerk".into()]).await?;
         let (first, mut problems) = (setting("SEED", 0), Vec::new());
-        for seed in (first..first + setting("QUERIES", 1500)).filter(|seed| seed % 2 == half) {
-            let text = expand("<statement>", &mut StdRng::seed_from_u64(seed));
+        for seed in (first..first + setting("QUERIES", queries)).filter(|seed| seed % 2 == half) {
+            let text = expand(grammar, &mut StdRng::seed_from_u64(seed));
             if let Err(problem) = pair.compare_script(seed, &[text]).await {
                 problems.push(problem.to_string());
                 pair.roll_back().await?;

@@ -153,6 +153,7 @@ impl Walked<'_> {
 
     /// An index has NULL first, and PostgreSQL sorts it last. SQLite makes up for that only in the first key that it does not
     /// look up. So if the one before has few values, this condition, which all rows meet, has it look each of those up.
+    /// The first key is never NULL in the query's rows, but it may be in the table's others.
     pub fn each_first_key(&self, order: &[SortKey]) -> Option<String> {
         let [first, second, ..] = order else { return None };
         let at = self.column(first).filter(|at| self.table.categories.iter().any(|(own, _)| own == at))?;
@@ -166,7 +167,7 @@ impl Walked<'_> {
             "likelihood({} IN (WITH RECURSIVE \"the values seen\" (value) AS (SELECT {} UNION ALL SELECT {} FROM \"the values seen\" seen WHERE value NOT NULL) \
              SELECT value FROM \"the values seen\"), 0.01)",
             first.value.collated(),
-            least("1"),
+            least(&format!("{key} NOT NULL")),
             least(&format!("{key} > seen.value")),
         ))
     }
