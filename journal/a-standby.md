@@ -74,7 +74,7 @@ Real processes of a development build, on a machine with a load of 70 to 85 on 3
 | The past and expiry | History begins at the seed. The retention comes with each window |
 | Erasure | Drops expire. A standby may clear no page, so it purges only a database in which the primary has left none to clear. The manual says to seed again |
 | Copies and backups | See above. A standby is refused as a source, since its present may hold half a payment |
-| The feed | Rows go with their deltas. A position among the lost commits [gets 55000](bug-a-consumer-of-lost-commits-went-on.md). The fleet's slots are lost |
+| The feed | Rows go with their deltas. A forced promotion [loses every slot](bug-slots-went-on-after-a-forced-promotion.md), and a fenced one the fleet's |
 | Memory | An owner's part of a window is bounded, and applying waits for room as writers do. A staged change is held whole, as in a takeover |
 | Failover | Both clusters have storms at once |
 | A rolling upgrade | `ship` refuses a source before format 14 |

@@ -16,4 +16,4 @@ The first stream after a promotion marks its slot, in a column that only a promo
 
 `pg_replication_slot_advance` is given both a consumer's own position and the present. So on an unmarked slot it refuses only positions up to 15 s after the promotion.
 
-The story is `a_slot_follows_to_the_standby`, and the mistakes are `feed-past-late-commits` and `forget-a-stream-since-the-promotion`.
+That was not enough, and [every slot is now lost](bug-slots-went-on-after-a-forced-promotion.md) in a forced promotion. The column is gone.

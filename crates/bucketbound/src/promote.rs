@@ -80,7 +80,7 @@ pub async fn run(Args { location, fence, force, json, elsewhere }: Args) -> anyh
     let (standing, fence, has_primary) = check.await.with_context(|| format!("refusing {place}"))?;
     let (moment, was, is_whole) = match (fence, target.windows().await?.filter(|_| force)) {
         (Some(fence), _) => fence.run(&host).await.map(|(moment, is_whole)| (moment, standing, is_whole))?,
-        (None, Some(windows)) => (windows.close().await?.through, Standing::Standby, false),
+        (None, Some(windows)) => (windows.close(None).await?.through, Standing::Standby, false),
         (None, None) => {
             (target.promote().await.with_context(|| format!("refusing {place}"))?, standing, false)
         }

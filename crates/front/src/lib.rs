@@ -44,7 +44,7 @@ pub use backend::{
     Backend, CopiedStep, Direct, Ending, Outcome, Reads, Routed, SharedCopy, Terms, Transaction, may_pass,
 };
 pub use cancel::{Cancel, Interrupt};
-pub use feed::{Commit, Feed, GIVEN_UP, PATIENCE, Promotion, Scope, Window, slot_is_lost};
+pub use feed::{Commit, Feed, PATIENCE, Scope, Window, slot_is_lost};
 pub use form::fill;
 use host::{Debts, Host, Stream, TenantThreads};
 pub use listener::{Heard, Interest, Listener};

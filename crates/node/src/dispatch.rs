@@ -11,6 +11,7 @@ use host::{Instant, Pushed, Stage, Work};
 use protocol::{ShardId, Timestamp};
 
 use crate::{
+    gateway::shipment,
     incarnation::Incarnation,
     rpc::{
         batch::{Batch, Bundle},
@@ -19,6 +20,7 @@ use crate::{
         message::{Load, Notice, Reply, Request, Response, Task},
         place::{LOCK_PATIENCE, OUTLASTS_A_HANDOVER, Wait, Waiter},
         refusal::{Cause, Need, Refusal},
+        shipping::Slice,
     },
     shard::state::{Shard, Tenure},
     txn::{participant::Order, past::Question, repin::Repinning},
@@ -169,9 +171,15 @@ impl Handler for Incarnation {
                         .await,
                 )
             }),
-            Request::Ship(after, span, slice) => Box::pin(async move {
-                let gathered = crate::gateway::shipment::gather(self, after, span, slice);
-                plain(self.health.unless_canceled(&cancel.unwrap_or_default(), gathered).await)
+            Request::Ship(after, span) => Box::pin(async move {
+                let gathered = shipment::gather(self, after, span, Slice::WHOLE);
+                let gathered = self.health.unless_canceled(&cancel.unwrap_or_default(), gathered).await;
+                plain(gathered.map(|it| Reply::Shipment(Box::new(it.into()))))
+            }),
+            Request::ShipSlice(after, span, slice) => Box::pin(async move {
+                let gathered = shipment::gather(self, after, span, slice);
+                let gathered = self.health.unless_canceled(&cancel.unwrap_or_default(), gathered).await;
+                plain(gathered.map(|it| Reply::Slice(Box::new(it))))
             }),
             Request::Deltas(asked) => Box::pin(async move {
                 let gathered = self.feeder.deltas_of_groups(*asked);
@@ -329,6 +337,10 @@ impl Incarnation {
     ) -> Result<Option<Arc<Shard>>, Refusal> {
         // Its answer could lack what the new primary has acknowledged. A login needs the roles.
         if self.shared.is_retired() && task.runs_in_present() && *shard.0 != *front::ROLES_DATABASE {
+            self.shared.expect_in_service()?;
+        }
+        // A position after its last window would pass over the new primary's first commits.
+        if matches!(task, Task::Changes(_)) {
             self.shared.expect_in_service()?;
         }
         // It may hold half of a payment.

@@ -12,7 +12,7 @@ mod following;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     time::Duration,
 };
@@ -50,7 +50,7 @@ pub(crate) struct Record {
     /// From format 14, as is the next.
     #[serde(skip)]
     kept_roll: Option<KeptRoll>,
-    /// In a standby that has been promoted, the last moment that it was shipped, and the first of its own.
+    /// In a standby that has been promoted, the last position of the feed that it shares with its primary, and the first of its own.
     #[serde(skip)]
     gap: Option<(Timestamp, Timestamp)>,
 }
@@ -97,6 +97,7 @@ pub struct Retention {
     clock: Arc<Clock>,
     default_period: Duration,
     known: Mutex<Record>,
+    has_been_read: AtomicBool,
     /// When [`Retention::recent`] last asked the bucket. The lock is held meanwhile, so that a crowd shares one request.
     checked_at: tokio::sync::Mutex<Option<Instant>>,
     /// The same for changes, which would otherwise race each other for every number.
@@ -118,6 +119,7 @@ impl Retention {
             clock: clock.clone(),
             default_period: tuning.retention,
             known: Mutex::default(),
+            has_been_read: false.into(),
             checked_at: Default::default(),
             changing: Default::default(),
             shared_turns: tokio::sync::Semaphore::new(SHARED_AT_ONCE),
@@ -180,7 +182,13 @@ impl Retention {
         if number > self.known.lock().number {
             self.learn_newest(number, self.read(number).await).await?;
         }
+        self.has_been_read.store(true, SeqCst);
         Ok(self.known())
+    }
+
+    /// Until then we know nothing of a promotion.
+    pub fn has_been_read(&self) -> bool {
+        self.has_been_read.load(SeqCst)
     }
 
     /// The same for a crowd, which shares each reading that begins after they have asked.
@@ -291,27 +299,33 @@ impl Retention {
     }
 
     /// For a standby that has applied its last window, which ends at `shipped`. Whatever it writes is stamped after now.
-    pub async fn note_promotion(&self, shipped: Timestamp) -> Result<(), Corrupt> {
+    ///
+    /// After a forced promotion no earlier position counts. Its consumer may have been sent later commits, whatever it says.
+    pub async fn note_promotion(&self, shipped: Timestamp, is_forced: bool) -> Result<(), Corrupt> {
+        let shared = if is_forced { Timestamp::default() } else { shipped };
         let note = |record: Record| {
             let now = self.clock.now().max(shipped).max(record.fixed);
             if record.gap.is_some() {
                 record
             } else {
-                Record { fixed: now, gap: Some((shipped, now)), ..record }
+                Record { fixed: now, gap: Some((shared, now)), ..record }
             }
         };
         self.change(note).await.map(drop)
     }
 
-    /// Whether only the primary that this cluster has replaced can have committed at `moment`, by the record that we last read.
-    pub fn was_given_up(&self, moment: Timestamp) -> bool {
-        self.known.lock().gap.is_some_and(|(shipped, promoted)| shipped < moment && moment < promoted)
+    /// When this cluster was promoted, if that was by force.
+    pub fn forced_at(&self) -> Option<Timestamp> {
+        self.known
+            .lock()
+            .gap
+            .filter(|(shared, _)| *shared == Timestamp::default())
+            .map(|(_, promoted)| promoted)
     }
 
-    /// By the same record, the last moment that this cluster was shipped, and the latest that its primary's clocks can have shown
-    /// at the promotion.
-    pub fn promotion(&self) -> Option<(Timestamp, Timestamp)> {
-        self.known.lock().gap.map(|(shipped, promoted)| (shipped, promoted.plus(MOST_SKEW)))
+    /// Whether a consumer at this position may have commits that a promotion has lost, by the record that we last read.
+    pub fn was_given_up(&self, moment: Timestamp) -> bool {
+        self.known.lock().gap.is_some_and(|(shared, promoted)| shared < moment && moment < promoted)
     }
 
     async fn change(&self, change: impl Fn(Record) -> Record) -> Result<Record, Corrupt> {

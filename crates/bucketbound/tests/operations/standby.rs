@@ -411,6 +411,7 @@ async fn a_standby_answers_reads_with_the_primarys_rights_and_refuses_writes() -
     }
     assert_eq!(accepted, []);
     insist(administrator, "DISCARD ALL").await?;
+    assert_eq!(ask(administrator, "SELECT pg_current_wal_lsn()").await, "55000");
     for refused in
         ["LISTEN news", "NOTIFY news", "SELECT pg_create_logical_replication_slot('slot', 'pgoutput')"]
     {

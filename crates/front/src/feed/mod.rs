@@ -8,4 +8,4 @@ mod source;
 mod tests;
 pub mod wanted;
 
-pub use source::{Commit, Feed, GIVEN_UP, PATIENCE, Promotion, Scope, Window, slot_is_lost};
+pub use source::{Commit, Feed, PATIENCE, Scope, Window, slot_is_lost};

@@ -37,8 +37,6 @@ pub struct Slot {
     pub role_key: Option<u64>,
     /// The last two, in order. A consumer that has been sent a transaction may yet come back without it.
     pub quiet: Vec<Quiet>,
-    /// The moment of the last [promotion](crate::Promotion) after which it has been streamed.
-    pub streamed_since: Option<u64>,
 }
 
 /// A stretch in which a stream has found nothing to send. Positions count time, and Debezium confirms only those of changes.
@@ -125,30 +123,19 @@ pub async fn list(backend: &mut impl Backend, database: Option<&str>) -> Result<
         Some(database) => routed(Effect::Read, "SELECT * FROM slots WHERE database = $1", &[database]),
         None => routed(Effect::Read, "SELECT * FROM slots", &[]),
     };
-    let slot = |[
-        database,
-        name,
-        identity,
-        role,
-        is_temporary,
-        process,
-        confirmed,
-        role_key,
-        quiet,
-        streamed_since,
-    ]: [String; 10]| {
-        let (is_temporary, process, confirmed) =
-            (is_temporary == "t", process.parse().ok(), Lsn(confirmed.parse().unwrap_or(0)));
-        let listed = ListedSlot { database, name, is_temporary, process, confirmed, is_lost: false };
-        Slot {
-            listed,
-            identity: DatabaseId(identity.parse().unwrap_or(0)),
-            role,
-            role_key: role_key.parse().ok(),
-            quiet: quiet.lines().filter_map(Quiet::parse).collect(),
-            streamed_since: streamed_since.parse().ok(),
-        }
-    };
+    let slot =
+        |[database, name, identity, role, is_temporary, process, confirmed, role_key, quiet]: [String; 9]| {
+            let (is_temporary, process, confirmed) =
+                (is_temporary == "t", process.parse().ok(), Lsn(confirmed.parse().unwrap_or(0)));
+            let listed = ListedSlot { database, name, is_temporary, process, confirmed, is_lost: false };
+            Slot {
+                listed,
+                identity: DatabaseId(identity.parse().unwrap_or(0)),
+                role,
+                role_key: role_key.parse().ok(),
+                quiet: quiet.lines().filter_map(Quiet::parse).collect(),
+            }
+        };
     Ok(run(backend, vec![query]).await?.iter().flat_map(rows).map(slot).collect())
 }
 
@@ -196,28 +183,6 @@ impl Slot {
             run(backend, vec![routed(Effect::Write, LATER_COLUMNS, &[]), update]).await?;
         }
         Ok(())
-    }
-
-    /// Only a promoted cluster has this column, so no node from before format 14 meets it.
-    pub async fn note_streamed_since(
-        &self,
-        host: &Host,
-        backend: &mut impl Backend,
-        promotion: u64,
-    ) -> Result<()> {
-        let (ListedSlot { database, name, .. }, promotion) = (&self.listed, promotion.to_string());
-        let update = "UPDATE slots SET streamed_since = $3 WHERE database = $1 AND name = $2";
-        let write = |_| {
-            vec![
-                routed(
-                    Effect::Write,
-                    "ALTER TABLE slots ADD COLUMN IF NOT EXISTS streamed_since numeric",
-                    &[],
-                ),
-                routed(Effect::Write, update, &[database, name, &promotion]),
-            ]
-        };
-        see_through(host, backend, false, write).await.map(drop)
     }
 
     /// Stores it as it is now, but held by `process`. Returns false if another session has taken it.

@@ -71,21 +71,9 @@ pub trait Feed: Send + Sync {
     /// The earliest moment after which a database's changes can be read, and the same for the fleet's.
     fn oldest(&mut self) -> BoxFuture<'_, Result<(u64, u64)>>;
 
-    /// If this cluster was once a standby.
-    fn promotion(&mut self) -> BoxFuture<'_, Result<Option<Promotion>>>;
-
     /// Stops capturing the fleet's changes if `is_unused` says so, unless a slot has [begun](Feed::begin) meanwhile.
     fn end<'f>(&'f mut self, is_unused: BoxFuture<'f, Result<bool>>) -> BoxFuture<'f, Result<()>>;
 }
-
-pub struct Promotion {
-    /// Up to here, a position means the same as at the old primary.
-    pub shipped: u64,
-    /// The latest that the old primary's clocks can have shown at the promotion.
-    pub ended_by: u64,
-}
-
-pub const GIVEN_UP: &str = "Its position is among the commits that were lost when this cluster was promoted.";
 
 pub fn slot_is_lost(why: &str) -> SqlError {
     SqlError::new(SqlState::WRONG_OBJECT_STATE, "can no longer get changes from this replication slot")

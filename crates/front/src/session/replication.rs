@@ -183,7 +183,6 @@ impl<B: Backend> Session<'_, B> {
             .cloned();
         let checked = async {
             self.heed_publications(&mut encoder).await?;
-            Box::pin(self.check_consumer_lost_nothing(&slot, asked)).await?;
             // A read from the slot's own position finds out by itself if that is lost.
             if asked == confirmed && quiet.is_none() {
                 Ok(asked)

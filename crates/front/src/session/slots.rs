@@ -15,7 +15,7 @@ use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, Value, fail};
 
 use super::{Session, pending::Reply};
 use crate::{
-    Backend, GIVEN_UP, Inquiry, Promotion, Scope, Transaction,
+    Backend, Inquiry, Scope, Transaction,
     feed::slots::{self, Quiet, Slot},
     slot_is_lost,
     wire::Severity,
@@ -146,7 +146,6 @@ impl<B: Backend> Session<'_, B> {
             role: role.name.to_string(),
             role_key: Some(role.key()),
             quiet: Vec::new(),
-            streamed_since: None,
         };
         self.replication.may_hold_slots = true;
         if !slot.insert(&self.front.host, &mut self.backend).await? {
@@ -206,41 +205,9 @@ impl<B: Backend> Session<'_, B> {
         let oldest = self.unless_stopped(feed.oldest()).await?;
         let mut places = [slot.listed.confirmed].into_iter().chain(quiet.map(|it| it.through));
         let place = places.find(|&it| !is_gone(it, slot, oldest));
-        place
-            .map(|it| it.max(from))
-            .ok_or_else(|| slot_is_lost("Its position is before the history that is kept."))
-    }
-
-    /// The promotion of this cluster, if the slot has sent nothing since. Its consumer can then have a later position only from the
-    /// old primary, whose last commits were lost. No time tells that, since the two clusters' clocks differ.
-    async fn promotion_unknown_to(&mut self, slot: &Slot) -> Result<Option<Promotion>> {
-        let mut feed = self.backend.feed()?;
-        let promotion = self.unless_stopped(feed.promotion()).await?;
-        Ok(promotion.filter(|it| {
-            slot.streamed_since != Some(it.shipped) && slot.listed.confirmed <= Lsn::after(it.shipped)
-        }))
-    }
-
-    /// Comes before a stream sends anything.
-    pub(super) async fn check_consumer_lost_nothing(&mut self, slot: &Slot, from: Lsn) -> Result<()> {
-        match self.promotion_unknown_to(slot).await? {
-            Some(Promotion { shipped, .. }) if from > Lsn::after(shipped) => Err(slot_is_lost(GIVEN_UP)),
-            Some(Promotion { shipped, .. }) => {
-                slot.note_streamed_since(&self.front.host, &mut self.backend, shipped).await
-            }
-            None => Ok(()),
-        }
-    }
-
-    /// A consumer may advance its slot to its own position, and anyone to the present.
-    async fn check_advance(&mut self, slot: &Slot, to: Lsn) -> Result<()> {
-        if let Some(Promotion { shipped, ended_by }) = self.promotion_unknown_to(slot).await?
-            && Lsn::after(shipped) < to
-            && to <= Lsn::after(ended_by)
-        {
-            return Err(slot_is_lost(GIVEN_UP));
-        }
-        self.resumption(slot, to, slot.quiet.last()).await.map(drop)
+        place.map(|it| it.max(from)).ok_or_else(|| {
+            slot_is_lost("Its position is before the history that is kept, or before a forced promotion.")
+        })
     }
 
     /// Stores its position, and makes `holder` its holder.
@@ -377,7 +344,7 @@ impl<B: Backend> Session<'_, B> {
             SlotCall::Advance(name, to) => {
                 let (to, mut slot) =
                     (self.present_position().await?.min(*to), self.take_slot(name, false).await?);
-                if let Err(error) = self.check_advance(&slot, to).await {
+                if let Err(error) = self.resumption(&slot, to, slot.quiet.last()).await {
                     return self.let_go_of_slot(&mut slot).await.and(Err(error));
                 }
                 let least = std::mem::replace(&mut slot.listed.confirmed, to);
@@ -413,6 +380,10 @@ impl<B: Backend> Session<'_, B> {
 
     /// It is after every commit that has been acknowledged.
     pub(super) async fn present_position(&mut self) -> Result<Lsn> {
+        if self.backend.is_standby() {
+            return Err(SqlError::new(SqlState::WRONG_OBJECT_STATE, "recovery is in progress")
+                .with_hint("A standby's reads may lack commits from before any position. Ask the primary."));
+        }
         let limit = self.time_limit();
         let agreed =
             self.watch.limit(limit, &self.cancel, pin!(self.backend.agree_on_time(&self.cancel))).await?;

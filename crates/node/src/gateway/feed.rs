@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use front::{Cancel, Feed, GIVEN_UP, PATIENCE, Promotion, Scope, Window, slot_is_lost};
+use front::{Cancel, Feed, PATIENCE, Scope, Window, slot_is_lost};
 use futures::future::{BoxFuture, join_all};
 use host::{Instant, TICK};
 use protocol::{Following, ShardId, Timestamp};
@@ -27,6 +27,7 @@ const PAUSE: Duration = Duration::from_millis(500);
 const PAUSE_IF_EMPTY: Duration = Duration::from_secs(1);
 
 const TOO_OLD: &str = "Its position is older than bucketbound.retention.";
+const GIVEN_UP: &str = "This cluster was promoted, and may lack commits that the slot has sent.";
 const NOT_CAPTURED: &str = "The changes after its position were not captured.";
 
 pub struct Reader {
@@ -61,6 +62,9 @@ impl Reader {
 
     async fn try_to_read(&mut self, scope: &Scope, after: Timestamp, waits: bool) -> Result<Window, Refusal> {
         let (node, retention) = (self.node.current(), self.node.shared.retention.clone());
+        if !retention.has_been_read() {
+            node.timekeeper.consult(retention.newest()).await?;
+        }
         // What has expired is missed where it is read, so an old record will do until it says so.
         let is_too_old = |policy| after < retention.oldest(policy);
         if is_too_old(retention.known()) && is_too_old(node.timekeeper.consult(retention.newest()).await?) {
@@ -160,18 +164,9 @@ impl Feed for Reader {
             let (node, retention) = (self.node.current(), &self.node.shared.retention);
             let policy =
                 node.timekeeper.consult(retention.newest_for_many()).await.map_err(Refusal::into_error)?;
-            let (oldest, since) = (retention.oldest(policy), retention.following().and_then(|it| it.since));
+            let oldest = retention.oldest(policy).max(retention.forced_at().unwrap_or_default());
+            let since = retention.following().and_then(|it| it.since);
             Ok((oldest.0, since.map_or(u64::MAX, |since| since.max(oldest).0)))
-        })
-    }
-
-    fn promotion(&mut self) -> BoxFuture<'_, Result<Option<Promotion>, SqlError>> {
-        Box::pin(async {
-            let (node, retention) = (self.node.current(), &self.node.shared.retention);
-            node.timekeeper.consult(retention.recent()).await.map_err(Refusal::into_error)?;
-            Ok(retention
-                .promotion()
-                .map(|(shipped, ended_by)| Promotion { shipped: shipped.0, ended_by: ended_by.0 }))
         })
     }
 

@@ -9,7 +9,6 @@ use crate::{
     incarnation::Incarnation,
     rpc::{
         changes::GroupsWindow,
-        message::Reply,
         refusal::Refusal,
         shipping::{Shipment, Slice},
     },
@@ -24,7 +23,7 @@ pub async fn gather(
     after: Timestamp,
     span: Duration,
     slice: Slice,
-) -> Result<Reply, Refusal> {
+) -> Result<Shipment, Refusal> {
     node.shared.expect_primary()?;
     let (timekeeper, retention) = (&node.timekeeper, &node.shared.retention);
     // A group that is not on the roll, once every clock has passed a moment, has no write within that.
@@ -38,5 +37,5 @@ pub async fn gather(
     let (changes, through) =
         of_groups(node, groups.into_iter().filter(|group| slice.holds(*group)), asked).await?;
     let retention = retention.known().period;
-    Ok(Reply::Shipment(Box::new(Shipment { changes, through, present, retention })))
+    Ok(Shipment { changes, through, present, retention })
 }

@@ -20,7 +20,7 @@ use super::{
     place::{LOCK_PATIENCE, Place, Wait},
     plan::{Anchor, Claim, Goal, Heat, LockTransfer, Packed, Part, Plan, Results, Token},
     refusal::Refusal,
-    shipping::{Shipment, Shipped, Slice},
+    shipping::{Shipment, Shipped, Slice, WholeShipment},
     status::NodeStatus,
     testimony::{Symptom, Testimony},
     workload::{Report, Role},
@@ -342,8 +342,8 @@ pub enum Request {
     MayGive(IncarnationId),
     /// What is your part in the map? From format 14.
     Role,
-    /// From a shipper: the deltas of these groups after this moment, for about so long. From format 14, as is the next.
-    Ship(Timestamp, Duration, Slice),
+    /// From a shipper: the deltas of all databases after this moment, for about so long. From format 14, as is the next.
+    Ship(Timestamp, Duration),
     /// An owner's part of that.
     Deltas(Box<GroupsWindow>),
     /// Read a fleet table in these groups, each with whether to resolve its owner. From format 14.
@@ -356,6 +356,8 @@ pub enum Request {
     Order(Ordering),
     /// Reply once most of your share of the databases is open, if every node has just restarted. From format 14.
     Reopened,
+    /// As `Ship`, for some of the groups. From format 15.
+    ShipSlice(Timestamp, Duration, Slice),
 }
 
 /// The waves that give a moment its [place in the order](crate::cluster::ordering).
@@ -570,7 +572,7 @@ pub enum Reply {
     Ended(Vec<Token>),
     MayGive(bool),
     Role(Role),
-    Shipment(Box<Shipment>),
+    Shipment(Box<WholeShipment>),
     Deltas(Proven<Box<Gathered<(ShardId, Logged)>>>),
     Scanned(Proven<Box<Scanned>>),
     /// A version's stamp, and its pages unless the caller has them. `None` if the database is not shared.
@@ -579,6 +581,8 @@ pub enum Reply {
     Work(Box<front::Work>),
     /// A client hears these without a proof, since it has agreed not to act on them before its transaction ends. From format 14.
     Provisional(Results, Anchor),
+    /// From format 15.
+    Slice(Box<Shipment>),
 }
 
 impl Reply {

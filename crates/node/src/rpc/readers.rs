@@ -44,6 +44,7 @@ pub fn restrict(request: Request) -> Result<Request, Refusal> {
         | Request::Role
         | Request::Moment
         | Request::Ship(..)
+        | Request::ShipSlice(..)
         | Request::Catalog { survey: Survey::At(_), .. } => {
             return Ok(request);
         }

@@ -7,6 +7,11 @@ use pages::Logged;
 use protocol::{GroupId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+/// Whether the cluster's upgrade has been finished, so that shipping may use what format 15 has added.
+pub fn has_format_15() -> bool {
+    bucket::format::active() >= 15
+}
+
 /// One of `count` equal shares of the groups.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Slice {
@@ -37,6 +42,30 @@ pub struct Shipment {
 impl Shipment {
     pub fn logged_bytes(&self) -> usize {
         self.changes.iter().map(|(_, logged)| logged.bytes.len()).sum()
+    }
+}
+
+/// What format 14 has in place of a [`Shipment`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WholeShipment {
+    changes: Vec<(ShardId, Logged)>,
+    through: Timestamp,
+    is_current: bool,
+    retention: Duration,
+}
+
+impl From<Shipment> for WholeShipment {
+    fn from(Shipment { changes, through, present, retention }: Shipment) -> Self {
+        Self { changes, through, is_current: through == present, retention }
+    }
+}
+
+impl WholeShipment {
+    /// It does not say how far behind it is, so the caller's clock must.
+    pub fn into_shipment(self, now: Timestamp) -> Shipment {
+        let Self { changes, through, is_current, retention } = self;
+        let present = if is_current { through } else { now.max(through.plus(host::POLL_EVERY)) };
+        Shipment { changes, through, present, retention }
     }
 }
 

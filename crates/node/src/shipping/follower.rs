@@ -110,7 +110,11 @@ impl Follower {
             let Backlog { applied, waiting } = windows.backlog().await?;
             *self.applied.lock() = Some(applied.through);
             if applied.is_final {
-                futures::join!(self.shared.retention.note_promotion(applied.through), windows.tidy()).0?;
+                futures::join!(
+                    self.shared.retention.note_promotion(applied.through, applied.is_forced),
+                    windows.tidy()
+                )
+                .0?;
                 return target.end_standby(applied.through).await;
             }
             let Some(last) = waiting.last() else {

@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use crate::rpc::shipping::has_format_15;
+
 /// Month-end fills them in about a minute and a half.
 const MOST_SLICES: u16 = 128;
 /// From one window to the next. The rate of a quiet time says little about the time after it.
@@ -33,11 +35,12 @@ impl Plan {
         if behind.is_zero() {
             return Self::USUAL;
         }
-        let length = length.max(host::POLL_EVERY);
+        let (length, most_slices) =
+            (length.max(host::POLL_EVERY), if has_format_15() { MOST_SLICES } else { 1 });
         let time_of_slice = length.mul_f64(slice_bytes as f64 / bytes.max(1) as f64);
         let span =
-            length.saturating_mul(GROWTH).min(behind).min(time_of_slice.saturating_mul(MOST_SLICES.into()));
-        match (span.div_duration_f64(time_of_slice).ceil() as u16).min(MOST_SLICES) {
+            length.saturating_mul(GROWTH).min(behind).min(time_of_slice.saturating_mul(most_slices.into()));
+        match (span.div_duration_f64(time_of_slice).ceil() as u16).min(most_slices) {
             // Slices end at a present that has passed by the time they are stored, so they would never get closer than this.
             slices @ 2.. if behind > Self::USUAL.span => Self { span, slices },
             // What the other owners send beyond the end of a window that one has cut short is wasted.

@@ -85,7 +85,7 @@ impl Shipper {
         let (last, _) = source.present().await?;
         self.ship_through(last).await?;
         let moment = match target.windows().await? {
-            Some(windows) => windows.close().await?.through,
+            Some(windows) => windows.close(Some(last)).await?.through,
             None => target.promote().await?,
         };
         Ok((moment, moment >= last))
@@ -245,7 +245,7 @@ impl Shipper {
                     return Ok(number - 1);
                 }
             }
-            if windows.create(Window { number, through, retention, is_final: false, runs }).await?.is_some() {
+            if windows.create(Window::new(number, through, retention, runs)).await?.is_some() {
                 return Ok(number - 1);
             }
         }

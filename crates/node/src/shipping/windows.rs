@@ -23,7 +23,7 @@ use pages::PageError;
 use protocol::{ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::rpc::shipping::{Blob, Shipped};
+use crate::rpc::shipping::{Blob, Shipped, has_format_15};
 
 const WINDOWS: &str = "cluster/standby/window/";
 const MARKS: &str = "cluster/standby/applied/";
@@ -47,14 +47,28 @@ pub struct Window {
     pub retention: Duration,
     pub is_final: bool,
     /// Each holds [`Runs`]. A shard that is in several has its earlier changes in the earlier.
+    /// Format 14 has one at most, as an `Option`, which has the same bytes.
     pub(super) runs: Vec<Blob>,
+    /// Whether it is final, and the primary may have committed more. From format 15.
+    #[serde(skip)]
+    pub is_forced: bool,
 }
 
 impl Window {
     fn decode(key: &str, bytes: &[u8]) -> Result<Self, Corrupt> {
-        let window: Self = envelope::unwrap(key, bytes)?;
+        let (window, is_forced): (Self, _) = envelope::unwrap_with(key, bytes)?;
+        let window = Self { is_forced, ..window };
         let fits = numbered(WINDOWS, window.number) == key && window.number < u64::MAX;
         if fits { Ok(window) } else { Err(Corrupt::new(key, "it belongs at another key")) }
+    }
+
+    fn encode(&self) -> Bytes {
+        if self.is_forced { envelope::wrap_with(self, &true) } else { envelope::wrap_tightly(self) }
+    }
+
+    /// One that is not final.
+    pub(super) fn new(number: u64, through: Timestamp, retention: Duration, runs: Vec<Blob>) -> Self {
+        Self { number, through, retention, is_final: false, runs, is_forced: false }
     }
 }
 
@@ -162,7 +176,7 @@ pub struct Windows {
 impl Windows {
     /// They follow the backup of this moment.
     pub(crate) fn new(host: &Host, bucket: &Bucket, moment: Timestamp, retention: Duration) -> Self {
-        let backup = Window { number: 0, through: moment, retention, is_final: false, runs: Vec::new() };
+        let backup = Window::new(0, moment, retention, Vec::new());
         Self { blobs: Blobs { host: host.clone(), bucket: bucket.clone() }, backup }
     }
 
@@ -203,18 +217,20 @@ impl Windows {
     /// Returns the window that has taken its number, if another has.
     pub(super) async fn create(&self, window: Window) -> Result<Option<Window>, Corrupt> {
         let key = numbered(WINDOWS, window.number);
-        let body = self.blobs.host.offload(move || envelope::wrap_tightly(&window)).await;
+        let body = self.blobs.host.offload(move || window.encode()).await;
         match self.bucket().create(&key, body).await {
             Created::Ours => Ok(None),
             Created::Taken(found) => Window::decode(&key, &found).map(Some),
         }
     }
 
-    /// Creates the final window, unless there is one, and returns it.
-    pub async fn close(&self) -> Result<Window, PageError> {
+    /// Creates the final window, unless there is one, and returns it. A primary that has been fenced has its `last_commit` by then.
+    pub async fn close(&self, last_commit: Option<Timestamp>) -> Result<Window, PageError> {
         let mut last = self.newest().await?;
         while !last.is_final {
-            let ours = Window { number: last.number + 1, is_final: true, runs: Vec::new(), ..last };
+            let is_forced = has_format_15() && last_commit.is_none_or(|it| last.through < it);
+            let ours =
+                Window { number: last.number + 1, is_final: true, runs: Vec::new(), is_forced, ..last };
             last = match self.create(ours).await? {
                 // To list first would give a shipper the next number too.
                 Some(rival) if !rival.is_final => rival,

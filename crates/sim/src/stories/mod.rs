@@ -171,6 +171,7 @@ pub static STORIES: &[Story] = &stories![
     standbys::a_shipper_catches_up_in_slices in standbys::prepare_many_snapshots,
     standbys::a_standby_changes_no_page_itself in standbys::prepare_slow_purges,
     standbys::a_slot_follows_to_the_standby in copies::keeping_everything,
+    standbys::a_forced_promotion_loses_every_slot in copies::keeping_everything,
     standbys::a_dropped_database_leaves_the_standby in copies::keeping_everything,
     standbys::a_distant_standby_is_seconds_behind in standbys::prepare_distance,
     failover::an_owner_is_killed in watched_trio,

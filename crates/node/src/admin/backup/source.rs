@@ -17,7 +17,7 @@ use crate::{
         message::{Forked, Reply, Request, Survey, Task},
         readers,
         refusal::{Cause, Refusal},
-        shipping::{Shipment, Slice},
+        shipping::{Shipment, Slice, has_format_15},
     },
     shard::storage::Snapshotted,
     times::LONGEST_OUTAGE,
@@ -123,8 +123,15 @@ impl Source {
         span: Duration,
         slice: Slice,
     ) -> Result<Shipment, BackupError> {
-        match self.insist(|_| Request::Ship(after, span, slice)).await? {
-            Reply::Shipment(shipment) => Ok(*shipment),
+        let request = |_| match has_format_15() {
+            true => Request::ShipSlice(after, span, slice),
+            false => Request::Ship(after, span),
+        };
+        match self.insist(request).await? {
+            Reply::Slice(shipment) => Ok(*shipment),
+            Reply::Shipment(whole) => {
+                Ok(whole.into_shipment(Timestamp::from_micros(self.host.wall_micros())))
+            }
             _ => Err(BackupError::Source("a node did not give a window".into())),
         }
     }

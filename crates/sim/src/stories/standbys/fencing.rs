@@ -27,7 +27,7 @@ const LATEST_WRITE: Duration = secs(60);
 
 impl Regions<'_> {
     /// `promote --fence`. An operator whose command fails runs it again.
-    async fn hand_over(&self, tool: &Tool) -> Step<Timestamp> {
+    pub(super) async fn hand_over(&self, tool: &Tool) -> Step<Timestamp> {
         let shipper = self.shipper(tool);
         let insist = async {
             loop {
@@ -108,7 +108,7 @@ impl Regions<'_> {
 }
 
 /// As the manual says to undo a fence, so that the clients' history can be judged.
-async fn reinstate(cluster: &Cluster) {
+pub(super) async fn reinstate(cluster: &Cluster) {
     cluster.machines().for_each(|node| cluster.kill(node));
     cluster.sleep(LATEST_WRITE).await;
     cluster.bucket.keys(keys::RETIRED).iter().for_each(|key| _ = cluster.bucket.lose(key));

@@ -1,5 +1,6 @@
 //! A second cluster, in a bucket of its own, that is shipped to and promoted. It must then hold every page as the first did at one moment.
 
+mod consumers;
 mod fencing;
 mod reading;
 
@@ -8,17 +9,14 @@ use std::{cell::Cell, collections::BTreeSet, sync::Arc, time::Duration};
 use bucket::Bucket;
 use futures::{future::join_all, join, try_join};
 use host::Host;
-use lab::{
-    client::{Consumer, Event, Failure, Login},
-    history::Hindsight,
-};
+use lab::history::Hindsight;
 use node::{Backup, BackupError, Purpose, Shipper, Source, Succession, Target, Visitor, Windows};
 use pages::{PAGE_SIZE, Scrutiny};
 use protocol::{ShardId, Timestamp};
 use stores::Latency;
 use tokio::sync::SetOnce;
 
-pub use self::{fencing::*, reading::*};
+pub use self::{consumers::*, fencing::*, reading::*};
 use super::Step;
 use crate::{
     Cluster, Halt, Point, Setup, Verb, aborts::storm_of_aborts, executor::Process, millis, network::CLIENTS,
@@ -158,7 +156,7 @@ impl<'c> Regions<'c> {
     }
 
     async fn promote(&self) -> Step<Timestamp> {
-        Ok(self.windows(&self.operator).await?.close().await.map_err(wrong)?.through)
+        Ok(self.windows(&self.operator).await?.close(None).await.map_err(wrong)?.through)
     }
 
     /// Returns once the windows hold every commit so far.
@@ -349,7 +347,7 @@ pub async fn a_sleeper_creates_a_window_that_was_deleted(cluster: &Cluster) -> S
     let get = traps.stall(Point::before(Verb::Get, &first).by(reader.machine));
     let (of_sleeper, of_reader, has_windows) =
         (regions.windows(&sleeper).await?, regions.windows(&reader).await?, SetOnce::new());
-    let promote_late = async { if is_shipper { None } else { Some(of_sleeper.close().await) } };
+    let promote_late = async { if is_shipper { None } else { Some(of_sleeper.close(None).await) } };
     let read_late = async {
         has_windows.wait().await;
         of_reader.backlog().await
@@ -380,79 +378,6 @@ pub async fn a_sleeper_creates_a_window_that_was_deleted(cluster: &Cluster) -> S
         return Err(wrong("a follower would apply a window that does not count"));
     }
     regions.compare(moment).await
-}
-
-/// The number of changed rows in the next transaction after a position, and where that ends.
-async fn next_in_feed(cluster: &Cluster, from: u64) -> Step<Result<(usize, u64), Failure>> {
-    let (stream, login) =
-        (cluster.connect(0).map_err(wrong)?, Login { database: "shop".into(), ..Login::default() });
-    let next = async {
-        let mut consumer = Consumer::start(stream, &login, "slot", "feed", from).await?;
-        loop {
-            if let Event::Transaction { changes, end, .. } = consumer.next().await? {
-                return Ok((changes.len(), end));
-            }
-        }
-    };
-    let next = cluster.world.timeout(secs(20), next).await.ok_or_else(|| wrong("the feed is silent"));
-    // Until the slot is free again.
-    cluster.sleep(secs(3)).await;
-    next
-}
-
-/// A consumer goes on at the promoted standby, unless it has had a commit that was lost.
-pub async fn a_slot_follows_to_the_standby(cluster: &Cluster) -> Step {
-    cluster.open_shop().await?;
-    let regions = Regions::seed(cluster, super::trio).await?;
-    let shipper = regions.ship(CLIENTS);
-    let mut shop = cluster.log_in_to(0, "shop").await.map_err(wrong)?;
-    for sql in [
-        "ALTER TABLE t REPLICA IDENTITY FULL",
-        "CREATE PUBLICATION feed FOR TABLE t",
-        "SELECT pg_create_logical_replication_slot('slot', 'pgoutput')",
-        "UPDATE t SET v = 'a' WHERE n = 1",
-        "UPDATE t SET v = md5(v)",
-    ] {
-        shop.query(sql).await.map_err(wrong)?;
-    }
-    regions.catch_up().await?;
-    drop(shipper);
-    let moment = regions.promote().await?;
-    shop.query("UPDATE t SET v = 'lost' WHERE n < 3").await.map_err(wrong)?;
-    let mut positions = vec![(0, 0)];
-    for last in 0..3 {
-        positions.push(next_in_feed(cluster, positions[last].1).await?.map_err(wrong)?);
-    }
-    regions.start_nodes().await;
-    regions.compare(moment).await?;
-    // By its time, this one could be the standby's own.
-    shop.query("UPDATE t SET v = 'late' WHERE n < 4").await.map_err(wrong)?;
-    let (_, late) = next_in_feed(cluster, positions[3].1).await?.map_err(wrong)?;
-    let expect_refusal = async |position| match next_in_feed(&regions.standby, position).await? {
-        Err(failure) if failure.code() == Some("55000") => Ok(()),
-        other => Err(wrong(format!("a position among the lost commits gave {other:?}"))),
-    };
-    expect_refusal(late).await?;
-    for pair in positions[..3].windows(2) {
-        let found = next_in_feed(&regions.standby, pair[0].1).await?.map_err(wrong)?;
-        if found != pair[1] {
-            return Err(wrong(format!(
-                "the primary's feed had {:?}, and the standby's has {found:?}",
-                pair[1]
-            )));
-        }
-    }
-    expect_refusal(positions[3].1).await?;
-    // The consumer has confirmed nothing, and goes on from a position of the standby's own.
-    let mut shop = regions.standby.log_in_to(0, "shop").await.map_err(wrong)?;
-    let mut position = positions[2].1;
-    for rows in [5, 6] {
-        shop.query(&format!("UPDATE t SET v = 'own' WHERE n <= {rows}")).await.map_err(wrong)?;
-        let (found, end) = next_in_feed(&regions.standby, position).await?.map_err(wrong)?;
-        position =
-            (found == rows).then_some(end).ok_or_else(|| wrong(format!("{found} of {rows} rows came")))?;
-    }
-    Ok(())
 }
 
 /// One database has so many snapshots in a long window that its owner cuts the answer for that slice short.
