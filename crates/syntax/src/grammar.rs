@@ -137,6 +137,14 @@ pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
             // Or ON would be taken for the last output's name.
             edits.push((at..at, "WHERE true".into()));
         }
+        // Or it would be taken for the target's alias.
+        let follows_target =
+            |length: usize| at >= length && starts_with(&tokens[at - length..], "INSERT INTO");
+        if starts_with(&tokens[at..], "TABLE")
+            && (follows_target(3) || follows_target(5) && tokens[at - 2].token == Token::Period)
+        {
+            edits.push((at..at + 1, "SELECT * FROM".into()));
+        }
         if !may_list_parameters
             && at > 0
             && matches!(tokens[at - 1].token, Token::LParen | Token::Comma)

@@ -6,6 +6,7 @@
 //! | [`grammar`], `outline` | Ask PostgreSQL's own grammar what is a syntax error |
 //! | `parse`, `dialect` | Run the parsing library, within the statement's limits |
 //! | [`clauses`], [`precheck`], [`walk`] | Take its trees apart, leaving no clause unread |
+//! | [`named`] | Says which names in a tree are tables, and which are columns or rows |
 //! | [`plpgsql`] | The grammar of stored code |
 //!
 //! This crate knows nothing of what a database holds, nor of SQLite.
@@ -19,6 +20,7 @@ mod errors;
 pub mod grammar;
 pub mod keyword;
 pub mod lexer;
+pub mod named;
 mod names;
 mod outline;
 mod parse;

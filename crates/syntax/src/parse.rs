@@ -5,7 +5,7 @@ use sqlparser::{
     dialect::PostgreSqlDialect,
     keywords::Keyword,
     parser::{Parser, ParserError},
-    tokenizer::{Token, TokenWithSpan, Tokenizer},
+    tokenizer::{Location, Token, TokenWithSpan, Tokenizer},
 };
 use values::{Result, SqlError, SqlState, fail};
 
@@ -56,14 +56,20 @@ pub fn read<T>(text: &str, rule: impl FnOnce(&mut Parser) -> Result<T>) -> Resul
     if text.len() > MAX_TEXT_BYTES {
         return Err(too_long());
     }
-    let mut tokens = Vec::new();
+    let (mut tokens, mut origin) = (Vec::new(), Location::new(1, 1));
     for (piece, most_tokens) in pieces(text)? {
         if most_tokens > MAX_PIECE_TOKENS {
             return Err(too_deep());
         }
         account::spend(piece.len() / 4 + most_tokens * STEPS_PER_TOKEN)?;
         let read = Tokenizer::new(&PostgreSqlDialect {}, piece).tokenize_with_location();
-        let read = read.map_err(|error| syntax_error(error.into()))?;
+        let mut read = read.map_err(|error| syntax_error(error.into()))?;
+        // The tokenizer counts from the start of its piece.
+        for place in read.iter_mut().flat_map(|token| [&mut token.span.start, &mut token.span.end]) {
+            place.column += if place.line == 1 { origin.column - 1 } else { 0 };
+            place.line += origin.line - 1;
+        }
+        origin = read.last().map_or(origin, |token| token.span.end);
         tokens.extend(read.into_iter().filter(|token| !matches!(token.token, Token::Whitespace(_))));
         if tokens.len() > MAX_TOKENS {
             return Err(too_long());

@@ -25,6 +25,7 @@ mod reports;
 mod rewrites;
 mod rights;
 mod savepoints;
+mod scopes;
 mod scripts;
 mod sequences;
 mod settings;

@@ -109,15 +109,19 @@ async fn a_name_for_one_database_is_not_found_in_another() {
     ];
     check(&log_in(&server, "postgres", "secret", "mine").await.unwrap(), &steps).await;
     let steps = [
-        ("DELETE FROM theirs.t u USING (mine.t a CROSS JOIN theirs.t b)", REFUSED),
-        ("DELETE FROM theirs.t mine USING (mine.t a CROSS JOIN theirs.t b)", REFUSED),
+        // The schema of that name has a row, and the merchant has none.
+        ("BEGIN; INSERT INTO theirs.mine.t VALUES (1)", ""),
+        ("DELETE FROM theirs.t u USING (mine.t a CROSS JOIN theirs.t b) RETURNING a.a", ""),
+        ("DELETE FROM theirs.t mine USING (mine.t a CROSS JOIN theirs.t b) RETURNING a.a", ""),
+        ("INSERT INTO mine.t VALUES (2)", ""),
+        ("DELETE FROM theirs.t mine USING (mine.t a CROSS JOIN theirs.t b) RETURNING a.a; ROLLBACK", "2"),
         ("SELECT mine.a FROM theirs.t mine", "7"),
         ("SELECT count(*) FROM theirs.mine.t", "0"),
         ("ALTER SEQUENCE theirs.s OWNED BY t.a", REFUSED),
         ("ALTER TYPE theirs.e SET SCHEMA public", REFUSED),
         ("SELECT * FROM theirs.absent", "42P01"),
         ("SELECT public.a FROM theirs.t public", "7"),
-        ("DELETE FROM theirs.t public USING (public.t a CROSS JOIN theirs.t b)", REFUSED),
+        ("DELETE FROM theirs.t public USING (public.t a CROSS JOIN theirs.t b)", "42P01"),
         ("DROP TABLE IF EXISTS theirs.absent", ""),
         ("SELECT nextval('theirs.absent') AS not_theirs", "42P01"),
     ];

@@ -5,12 +5,13 @@
 //! `a JOIN b USING (id) WHERE a.id = 7` brings one row of `b`.
 
 use sqlparser::ast::{
-    self, BinaryOperator, Expr, Ident, InTarget, JoinConstraint, JoinOperator, SetExpr, Statement,
-    TableFactor, TableWithJoins,
+    self, BinaryOperator, Expr, Ident, InTarget, JoinConstraint, JoinOperator, SelectItem, SetExpr,
+    Statement, TableFactor, TableWithJoins,
 };
 use syntax::{
     clauses::{Call, Change, Form, Named},
-    walk::{Edit, Met, Walk},
+    named,
+    walk::{Met, Walk},
 };
 use values::Type;
 
@@ -29,6 +30,10 @@ pub struct Reading {
     /// `None` if it renames the columns, or is hidden by the alias of a join.
     pub alias: Option<String>,
     pub is_only: bool,
+    /// It is under a bare `*`, or in a NATURAL join.
+    pub is_whole: bool,
+    /// The names in the USING of its joins.
+    pub merged: Vec<String>,
     /// Their columns have no qualifiers.
     pub conditions: Vec<Expr>,
 }
@@ -75,7 +80,7 @@ pub fn table_in(factor: &TableFactor) -> Option<(usize, Reading)> {
         Some(alias) => alias.columns.is_empty().then(|| syntax::name(&alias.name)),
         None => Some(name.name),
     };
-    Some((number_in(&name.schema?)?, Reading { alias, is_only, conditions: Vec::new() }))
+    Some((number_in(&name.schema?)?, Reading { alias, is_only, ..Reading::default() }))
 }
 
 impl Scope {
@@ -207,21 +212,15 @@ pub fn is_portable(expr: &Expr) -> bool {
 /// The same expression over the bare columns of the one table that it reads, if it could be worked out there.
 /// One that reads no column has no table.
 pub fn localized(expr: &Expr, scope: &Scope, headers: &[&Header]) -> Option<(Option<usize>, Expr)> {
-    if expr.has(|part| matches!(part, Met::Expr(it) if column_in(it).is_none() && !is_portable(it))) {
+    let is_foreign = |part: Met| matches!(part, Met::Expr(it) if column_in(it).is_none() && !is_portable(it));
+    if expr.has(is_foreign) || named::any_reference(expr, |it| it.is_starred) {
         return None;
     }
     let (mut local, mut table, mut is_of_one) = (expr.clone(), None, true);
-    local.edit(|part| {
-        if let Edit::ExprEnd(expr) = part
-            && let Some(parts) = column_in(expr)
-        {
-            match scope.resolve(headers, parts) {
-                Some((own, column)) if *table.get_or_insert(own) == own => {
-                    *expr = column_called(&column.name)
-                }
-                _ => is_of_one = false,
-            }
-        }
+    named::edit_values(&mut local, |expr| match column_in(expr).map(|parts| scope.resolve(headers, parts)) {
+        None => {}
+        Some(Some((own, column))) if *table.get_or_insert(own) == own => *expr = column_called(&column.name),
+        Some(_) => is_of_one = false,
     });
     is_of_one.then_some((table, local))
 }
@@ -229,7 +228,7 @@ pub fn localized(expr: &Expr, scope: &Scope, headers: &[&Header]) -> Option<(Opt
 /// The column that a condition only compares with constants. That can fail on no row, and is not true of NULL.
 fn compared(condition: &Expr) -> Option<String> {
     use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq};
-    let is_constant = |expr: &Expr| !expr.has(|part| matches!(part, Met::Expr(Expr::Identifier(_))));
+    let is_constant = |expr: &Expr| !named::any_reference(expr, |_| true);
     let column = match condition {
         Expr::BinaryOp { left, op: Eq | Lt | LtEq | Gt | GtEq, right } if is_constant(left) => right,
         Expr::BinaryOp { left, op: Eq | Lt | LtEq | Gt | GtEq, right } if is_constant(right) => left,
@@ -256,8 +255,8 @@ fn closed(mut facts: Vec<Fact>) -> Vec<Fact> {
         if let Fact::Holds(table, condition, Some(column)) = facts[next].clone() {
             for (_, (other, name)) in pairs.iter().filter(|(own, _)| (own.0, &own.1) == (table, &column)) {
                 let mut moved = condition.clone();
-                moved.edit(|part| {
-                    if let Edit::ExprEnd(expr @ Expr::Identifier(_)) = part {
+                named::edit_values(&mut moved, |expr| {
+                    if let Expr::Identifier(_) = expr {
                         *expr = column_called(name);
                     }
                 });
@@ -304,9 +303,28 @@ impl Pusher<'_> {
         condition.into_iter().flat_map(conjuncts).filter_map(fact).collect()
     }
 
-    fn list<'e>(&mut self, list: impl Iterator<Item = &'e TableWithJoins> + Clone, filter: Option<&Expr>) {
+    fn list<'e>(
+        &mut self,
+        outputs: &[SelectItem],
+        list: impl Iterator<Item = &'e TableWithJoins> + Clone,
+        filter: Option<&Expr>,
+    ) {
         let facts = closed(self.facts(filter, &Scope::of(list.clone())));
-        list.for_each(|entry| self.joins(entry, facts.clone()));
+        let has_star = outputs.iter().any(|it| matches!(it, SelectItem::Wildcard(_)));
+        for entry in list {
+            self.joins(entry, facts.clone());
+            self.note_unnamed_columns(&Scope::of([entry]), has_star);
+        }
+    }
+
+    /// Those that are read though no expression names them.
+    fn note_unnamed_columns(&mut self, scope: &Scope, has_star: bool) {
+        for table in scope.entries.iter().filter_map(|entry| entry.0) {
+            account::charge(scope.merged.len());
+            if let Some(Some(reading)) = self.readings.get_mut(table) {
+                (reading.is_whole, reading.merged) = (has_star || scope.is_natural, scope.merged.clone());
+            }
+        }
     }
 
     fn joins(&mut self, TableWithJoins { relation, joins }: &TableWithJoins, mut facts: Vec<Fact>) {
@@ -364,7 +382,9 @@ impl Pusher<'_> {
 
     fn body(&mut self, body: &SetExpr) {
         match body {
-            SetExpr::Select(select) => self.list(select.from.iter(), select.selection.as_ref()),
+            SetExpr::Select(select) => {
+                self.list(&select.projection, select.from.iter(), select.selection.as_ref())
+            }
             SetExpr::SetOperation { left, right, .. } => {
                 [left, right].into_iter().for_each(|arm| self.body(arm))
             }
@@ -383,11 +403,14 @@ impl Pusher<'_> {
         let change = match statement {
             Statement::Update(update) => Change::of_update(update).ok(),
             Statement::Delete(delete) => Change::of_delete(delete).ok(),
-            Statement::Merge(merge) => return self.factor(&merge.source, Vec::new()),
+            Statement::Merge(merge) => {
+                self.factor(&merge.source, Vec::new());
+                return self.note_unnamed_columns(&Scope::of_side(&merge.source, &[]), false);
+            }
             _ => None,
         };
-        if let Some(Change { target, others, filter, .. }) = change {
-            self.list([target].into_iter().chain(others), filter);
+        if let Some(Change { target, others, filter, returning, .. }) = change {
+            self.list(returning.unwrap_or_default(), [target].into_iter().chain(others), filter);
         }
     }
 }

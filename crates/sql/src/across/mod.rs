@@ -15,6 +15,7 @@
 //! | Module | Does |
 //! |---|---|
 //! | `header` | Asks a database what its tables look like, and holds the transaction to the answer |
+//! | `tables` | Asks the parser where the statement names its tables |
 //! | `split` | Finds each table's database and the home, and writes the parts and the rest |
 //! | `columns`, `filters` | Say which columns and which rows a part must bring |
 //! | `reduce` | Moves aggregates and limits into a part |
@@ -36,6 +37,7 @@ mod referring;
 pub(crate) mod rows;
 pub(crate) mod shared;
 mod split;
+mod tables;
 
 pub use fleet::Gather;
 pub use header::{Attribute, Header};

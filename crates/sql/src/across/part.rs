@@ -3,10 +3,7 @@
 use std::sync::Arc;
 
 use sqlparser::ast::Expr;
-use syntax::{
-    lexer::Kind,
-    walk::{Met, Walk},
-};
+use syntax::{lexer::Kind, named};
 use values::{Result, Type, quote_identifier as quote};
 
 use super::{
@@ -136,8 +133,8 @@ impl Draft {
         let Some(fleet) = &self.header.fleet else {
             return Ok(Part { rows: self.excerpt(None, &shape, &self.conditions)?, header, fleet: None });
         };
-        let reads_other = |part: Met| matches!(part, Met::Expr(Expr::Identifier(it)) if it.value != DATABASE);
-        let on_name = Vec::from_iter(self.conditions.iter().filter(|it| !it.has(reads_other)));
+        let reads_other = |condition| named::any_reference(condition, |it| it.path[0].value != DATABASE);
+        let on_name = Vec::from_iter(self.conditions.iter().filter(|it| !reads_other(it)));
         let names = self.header.column(DATABASE).filter(|_| !on_name.is_empty()).map(|column| {
             let shape =
                 Shape { outputs: vec![format!("{}::{}", column.output(), Type::Text)], ..Shape::default() };

@@ -13,6 +13,7 @@
 use sqlparser::ast::{self, Expr, Ident, OrderByExpr, SelectItem, SetExpr};
 use syntax::{
     clauses::{Call, Clauses, Form, Limit, Select},
+    named,
     walk::{Edit, Met, Walk},
 };
 use values::{Type, quote_identifier as quote};
@@ -167,14 +168,12 @@ impl Sole<'_> {
         spelt(&localized(expr, &self.scope, &self.headers)?.1)
     }
 
-    /// `None` if it has a name that is none of the table's columns.
+    /// `None` if it has a whole row, or any other name that is none of the table's columns.
     fn columns_in(&self, tree: &impl Walk) -> Option<Vec<&Attribute>> {
-        let mut columns = Vec::new();
-        let has_other = tree.has(|part| {
-            let Met::Expr(expr) = part else { return false };
-            let is_partial = |name: &[Ident]| name[0].value.starts_with(PARTIAL);
-            let Some(name) = column_in(expr).filter(|name| !is_partial(name)) else { return false };
-            self.scope.resolve(&self.headers, name).map(|it| columns.push(it.1)).is_none()
+        let (mut columns, mut has_other) = (Vec::new(), false);
+        named::references(tree, &mut |it| match self.scope.resolve(&self.headers, &it.path) {
+            Some((_, column)) if !it.is_starred => columns.push(column),
+            _ => has_other |= !it.path[0].value.starts_with(PARTIAL),
         });
         (!has_other).then_some(columns)
     }

@@ -7,17 +7,18 @@ use values::{Result, SqlError, fail, quote_identifier as quote};
 
 use super::{
     BROUGHT,
-    columns::Words,
-    filters::{self, Reading},
+    columns::Uses,
+    filters,
     header::Header,
     known::{KnownParts, Parts},
     part::{Draft, Part},
     reduce::{self, reduce},
+    tables,
 };
 use crate::{
     PUBLIC, Source, Statement,
     catalog::{Name, no_relation},
-    naming::is_system_schema,
+    naming::{PUBLIC_ALIAS, beyond, is_system_schema},
     parse::{self, Tree},
     scan::{self, Explaining, Mention, Query, Role},
 };
@@ -102,7 +103,6 @@ struct Table {
 pub struct Spread {
     place: Place,
     text: Arc<str>,
-    tokens: Arc<[Token]>,
     arguments: usize,
     explaining: Option<Explaining>,
     /// The qualified names of columns, functions and types.
@@ -210,18 +210,26 @@ impl Spread {
         )])?;
         let text = with_all_names(query)?;
         let tokens = tokens_of(&text)?;
-        let mentions = scan::mentions(&text, &tokens, place.sees_schemas)?;
+        let mut mentions = tables::mentions(&text, &tokens, &place.known)?;
+        // Functions and types only choose the home, which refuses any that is not its own.
+        let mut objects = scan::mentions(&text, &tokens, place.sees_schemas)?;
+        objects.retain(|it| {
+            it.role == Role::Object
+                && mentions.binary_search_by_key(&it.span.start, |own| own.span.start).is_err()
+        });
+        mentions.extend(objects);
         let is_ours = |it: &Mention| !it.qualifiers.last().is_some_and(|schema| is_system_schema(schema));
         let (tables, others): (Vec<_>, Vec<_>) = mentions
             .into_iter()
             .filter(is_ours)
             .partition(|it| matches!(it.role, Role::Source | Role::Target));
-        if tables.len() > MAX_TABLES {
+        if tables.iter().any(|it| text[it.span.clone()].starts_with(PUBLIC_ALIAS)) {
+            return Err(beyond(PUBLIC));
+        } else if tables.len() > MAX_TABLES {
             fail!(TOO_COMPLEX, "a statement over several databases may name at most {MAX_TABLES} tables");
         }
         Ok(Self {
             place,
-            tokens: tokens.into(),
             text: text.into(),
             arguments,
             explaining,
@@ -411,20 +419,23 @@ impl Spread {
             return syntax::refuse("this statement over several databases");
         };
         let readings = filters::readings(&statement, &Vec::from_iter(found.iter().map(|it| it.3)));
-        let is_table = |at: usize| found.iter().any(|it| it.0.tokens.contains(&at));
-        let (words, mut drafts) = (Words::of(&self.text, &self.tokens, is_table), Vec::new());
+        let (uses, mut drafts) = (Uses::of(&statement), Vec::new());
         let has_own_operators = found.iter().any(|it| it.3.has_own_operators);
-        for (at, &(mention, database, name, header)) in found.iter().enumerate() {
+        for (at, &(_, database, name, header)) in found.iter().enumerate() {
             let Some(schema) = labels[at].clone() else { continue };
-            let Some(Reading { alias, is_only, conditions }) = &readings[at] else {
+            let Some(reading) = &readings[at] else {
                 return syntax::refuse("another database's table in this place");
             };
-            let columns = words.columns(header, mention.tokens.start, alias.as_deref())?;
+            let columns = uses.columns(header, reading)?;
             drafts.push(Draft {
                 database: database.clone(),
-                table: format!("{}{}", if *is_only { "ONLY " } else { "" }, self.spelt(database, name)),
+                table: format!(
+                    "{}{}",
+                    if reading.is_only { "ONLY " } else { "" },
+                    self.spelt(database, name)
+                ),
                 header: Header { schema, columns, has_own_operators, ..header.clone() },
-                conditions: if has_own_operators { Vec::new() } else { conditions.clone() },
+                conditions: if has_own_operators { Vec::new() } else { reading.conditions.clone() },
                 sees_schemas: self.place.sees_schemas,
             });
         }

@@ -10,10 +10,8 @@ use catalog::{
     polymorphic::{Elements, REFCURSOR, Routine},
     routine::{Function, Returns},
 };
-use sqlparser::ast::{
-    self, BinaryOperator, Expr, FunctionArg, FunctionArguments, Ident, SelectItem, SetExpr,
-};
-use syntax::walk::{Edit, Met, Walk};
+use sqlparser::ast::{self, BinaryOperator, Expr, FunctionArg, Ident, SelectItem, SetExpr};
+use syntax::walk::{Met, Walk};
 use values::{Result, SqlError, Type, Volatility, fail};
 
 use super::{
@@ -636,27 +634,15 @@ fn keeps_operands(part: Met) -> bool {
 
 /// Puts names in the places of the largest parts that need not `stay`.
 fn take_operands(expr: &mut Expr, operands: &mut Vec<Expr>, stays: impl Fn(&Expr) -> bool) {
-    expr.edit(|part| match part {
+    syntax::named::edit_values(expr, |expr| match expr {
         // These take their types from their places.
-        Edit::Expr(Expr::Value(_) | Expr::Tuple(_) | Expr::Array(_)) => {}
-        Edit::Expr(Expr::Function(call))
+        Expr::Value(_) | Expr::Tuple(_) | Expr::Array(_) => {}
+        Expr::Function(call)
             if Call::of(call).is_ok_and(|it| it.is_keyword("row") && it.arguments().is_ok()) => {}
-        Edit::Expr(expr) if !stays(expr) => {
-            operands.push(std::mem::replace(
-                expr,
-                Expr::Identifier(Ident::with_quote('"', operand(operands.len()))),
-            ));
+        _ if stays(expr) => {}
+        _ => {
+            let name = Expr::Identifier(Ident::with_quote('"', operand(operands.len())));
+            operands.push(std::mem::replace(expr, name));
         }
-        // The parser takes an argument's name for an expression.
-        Edit::Expr(Expr::Function(ast::Function { args: FunctionArguments::List(list), .. })) => {
-            for argument in &mut list.args {
-                if let FunctionArg::ExprNamed { name: Expr::Identifier(name), arg, operator } =
-                    argument.clone()
-                {
-                    *argument = FunctionArg::Named { name, arg, operator };
-                }
-            }
-        }
-        _ => {}
     });
 }

@@ -37,7 +37,7 @@ pub struct Mention {
 }
 
 impl Mention {
-    pub(super) fn new(
+    pub(crate) fn new(
         role: Role,
         qualifiers: usize,
         text: &str,

@@ -181,8 +181,8 @@ struct Frame {
     /// A comma is followed by a common table's name.
     lists_common_tables: bool,
     recursive: bool,
-    /// The next USING is followed by the source of a MERGE.
-    is_merge: bool,
+    /// The next USING is followed by the source of a MERGE or a DELETE, and not by a join's columns.
+    awaits_using: bool,
     /// The token that names the common table being defined, which is not yet in scope.
     defining: Option<usize>,
     /// How many common tables were in scope outside.
@@ -263,6 +263,10 @@ impl Walk {
     pub fn open(&mut self, after: Option<Kind>) -> Result<()> {
         if self.outer.len() == MAX_DEPTH {
             fail!(TOO_COMPLEX, "statement is nested more than {MAX_DEPTH} deep");
+        }
+        // After the last member of a WITH, the query itself may begin with a bracket.
+        if after == Some(Kind::Close) && self.frame.lists_common_tables {
+            self.begin_query();
         }
         self.outer.push(self.frame);
         self.frame = Frame {
@@ -568,16 +572,16 @@ impl Walk {
                 if before.is_none() || (may_start_statement && goes_on_as_write(text, &tokens[index..])) =>
             {
                 self.begin_query();
-                self.writes = true;
+                (self.writes, self.frame.awaits_using) = (true, keyword == Keyword::Delete);
                 if keyword == Keyword::Update {
                     self.wanted = Wanted::Table;
                 }
             }
             Keyword::Merge if may_start_statement && after == Some(Kind::Word(Keyword::Into)) => {
                 self.begin_query();
-                self.frame.is_merge = true;
+                self.frame.awaits_using = true;
             }
-            Keyword::Using if std::mem::take(&mut self.frame.is_merge) => self.wanted = Wanted::Source,
+            Keyword::Using if std::mem::take(&mut self.frame.awaits_using) => self.wanted = Wanted::Source,
             Keyword::Into => {
                 self.writes = true;
                 self.wanted = Wanted::Table;
@@ -696,7 +700,9 @@ fn goes_on_as_write(text: &str, tokens: &[Token]) -> bool {
 fn defines_common_table(text: &str, tokens: &[Token]) -> bool {
     match tokens {
         [first, ..] if first.kind == Kind::Word(Keyword::Recursive) => true,
-        [name, ..] if name.text(text).eq_ignore_ascii_case("ordinality") => false,
+        [name, rest @ ..] if name.text(text).eq_ignore_ascii_case("ordinality") => {
+            cursor::Cursor::new(text, rest).eat_any(&["(", "as (", "as materialized (", "as not"])
+        }
         [name, next, ..] => name.is_name() && matches!(next.kind, Kind::Open | Kind::Word(Keyword::As)),
         _ => false,
     }

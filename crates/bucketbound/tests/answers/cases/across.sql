@@ -39,6 +39,8 @@ COPY (SELECT id, rate FROM north.payments JOIN reference.rates USING (currency) 
 BEGIN; DECLARE c CURSOR FOR SELECT id, rate FROM north.payments, reference.rates ORDER BY 1, 2; FETCH 2 FROM c
 FETCH ALL FROM c; COMMIT
 UPDATE north.payments p SET cents = cents * rate FROM reference.rates r WHERE r.currency = p.currency RETURNING p.id, r.*
+BEGIN; UPDATE north.payments p SET cents = 1 FROM reference.rates r WHERE id = 1 AND r.currency = 'USD' RETURNING *
+ROLLBACK
 INSERT INTO north.payments SELECT * FROM "South Side".payments ON CONFLICT (id) DO UPDATE SET note = excluded.note
 WITH gone AS (DELETE FROM "South Side".payments p USING reference.rates r WHERE r.currency = p.currency AND rate < 1 RETURNING id)
   SELECT * FROM gone JOIN north.payments USING (id)

@@ -221,3 +221,28 @@ SELECT n FROM log ORDER BY n
 ROLLBACK; DELETE FROM log
 DO $$ DECLARE r record; BEGIN FOR r IN SELECT * FROM t ORDER BY n FOR UPDATE LOOP DELETE FROM t WHERE n = r.n + 1; INSERT INTO log VALUES (r.n); END LOOP; END $$
 SELECT n FROM log ORDER BY n
+
+## a function takes a field, an element or the whole row (connected to it)
+CREATE TYPE price AS (cents int, currency text); CREATE TABLE seen (id int);
+  CREATE TABLE bills (id int PRIMARY KEY, total price, parts int[], cents int)
+INSERT INTO bills SELECT n, ROW(n * 100, 'EUR')::price, ARRAY[n, -n], 0 FROM generate_series(1, 4) n
+CREATE FUNCTION is_large(cents int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN RETURN cents > 2; END $$
+CREATE FUNCTION is_late(it bills) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN RETURN it.id > 1; END $$
+CREATE FUNCTION has_id(it jsonb) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN RETURN it ->> 'id' = '3'; END $$
+CREATE FUNCTION go(test text) RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE it record; BEGIN DELETE FROM seen;
+  FOR it IN EXECUTE 'SELECT id FROM bills b WHERE ' || test LOOP INSERT INTO seen VALUES (it.id); END LOOP;
+  RETURN (SELECT sum(id) FROM seen); END $$
+SELECT go('is_large((total).cents / 100)')
+SELECT go('is_large(cents => (b.total).cents / 100)')
+SELECT go('is_large((b).id)')
+SELECT go('is_large(b.parts[1])')
+SELECT go('is_large(parts[id])')
+SELECT go('is_late(b)')
+SELECT go('is_late(b.*)')
+SELECT go('has_id(to_jsonb(b))')
+SELECT go('has_id(to_jsonb(b.*))')
+? SELECT go('is_late(ROW(b.*)::bills)')
+SELECT id, is_late(b.*), is_large(b.parts[1]), is_large((total).cents) FROM bills b ORDER BY 1
+DO $$ DECLARE it record; BEGIN FOR it IN SELECT id, is_late(bills.*) AS late FROM bills WHERE is_large((total).cents / 100) LOOP
+  INSERT INTO seen VALUES (it.id * it.late::int); END LOOP; END $$
+TABLE seen
