@@ -30,6 +30,7 @@ async fn answering(answer: impl Fn(&str) -> String + Send + Sync + 'static) -> S
                 let mut response = Response::new(answer(request.uri().query().unwrap_or_default()));
                 if request.method() == "PUT" {
                     response.headers_mut().insert("etag", "\"1\"".parse().unwrap());
+                    response.headers_mut().insert("x-amz-request-id", "1".parse().unwrap());
                 }
                 async { Ok::<_, Infallible>(response) }
             });

@@ -185,6 +185,21 @@ async fn requests_are_signed_by_the_buckets_clock_whichever_way_it_leaps() {
     }
 }
 
+#[tokio::test]
+async fn a_proxys_wrong_date_on_a_refusal_is_not_kept() {
+    static REFUSES: AtomicBool = AtomicBool::new(true);
+    let proxied = Proxied::start(|request| {
+        let mut refusal = error(403, "AccessDenied");
+        refusal.headers_mut().insert("date", "Wed, 01 Jan 2020 00:10:00 GMT".parse().unwrap());
+        (REFUSES.load(SeqCst) || header(request, "x-amz-date").starts_with("2020")).then_some(refusal)
+    })
+    .await;
+    let store = S3Store::with_variables("s3://test/prefix", variables(&proxied.url, "client")).unwrap();
+    store.put("key", "body".into()).await.unwrap_err();
+    REFUSES.store(false, SeqCst);
+    store.put("key", "body".into()).await.unwrap();
+}
+
 /// A store whose keys come from the profile `ledger` in this folder. Everything that it could ask is at `url`.
 fn with_profile(url: &str, dir: &Path) -> S3Store {
     let home = dir.to_str().unwrap();

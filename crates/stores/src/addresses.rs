@@ -4,7 +4,14 @@
 //! DNS, every commit would depend on a second service. A name is still looked up as often as it is needed, since S3
 //! spreads its load by its answers, but the last good answer stands in for one that is late or fails.
 
-use std::{collections::BTreeMap, fmt, net::IpAddr, panic::AssertUnwindSafe, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    net::{IpAddr, SocketAddr},
+    panic::AssertUnwindSafe,
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::BoxFuture;
 use host::{Host, Instant};
@@ -31,6 +38,12 @@ struct Name {
 
 /// The library asks for unwind safety, and no lock here is held over anything that could panic.
 pub struct Addresses(AssertUnwindSafe<Arc<Names>>);
+
+impl Clone for Addresses {
+    fn clone(&self) -> Self {
+        Self(AssertUnwindSafe(self.0.0.clone()))
+    }
+}
 
 struct Names {
     host: Host,
@@ -108,6 +121,15 @@ impl DnsResolver for Addresses {
     fn resolve(&self, name: &str) -> DnsFuture {
         let resolved = self.0.0.clone().resolve(name.to_owned());
         Box::pin(async move { Ok(resolved.await?) })
+    }
+}
+
+impl reqwest::dns::Resolve for Addresses {
+    fn resolve(&self, name: reqwest::dns::Name) -> reqwest::dns::Resolving {
+        let resolved = self.0.0.clone().resolve(name.as_str().to_owned());
+        Box::pin(
+            async move { Ok(Box::new(resolved.await?.into_iter().map(|it| SocketAddr::new(it, 0))) as _) },
+        )
     }
 }
 

@@ -10,7 +10,7 @@ use object_store::{
 use parking_lot::Mutex;
 
 use crate::{
-    answers::{self, Asked},
+    answers::{self, Asked, Doubt},
     pool::Pool,
     signature::Signer,
 };
@@ -24,14 +24,15 @@ pub type LastDate = Arc<Mutex<Option<i64>>>;
 
 #[derive(Clone)]
 pub struct Connector {
+    pub pool: Arc<Pool>,
     pub date: LastDate,
     pub signer: Option<Arc<Signer>>,
     pub pays_for_requests: bool,
 }
 
 impl HttpConnector for Connector {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Connections { pool: Pool::new(options)?, connector: self.clone() }))
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
     }
 }
 
@@ -41,47 +42,46 @@ impl fmt::Debug for Connector {
     }
 }
 
-struct Connections {
-    pool: Pool,
-    connector: Connector,
-}
-
-impl fmt::Debug for Connections {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        self.connector.fmt(formatter)
-    }
-}
-
 #[async_trait]
-impl HttpService for Connections {
+impl HttpService for Connector {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if self.connector.pays_for_requests {
+        if self.pays_for_requests {
             request.headers_mut().insert("x-amz-request-payer", http::HeaderValue::from_static("requester"));
         }
-        let (asked, is_put) = (Asked::by(&request), request.method() == "PUT");
-        let response = self.sign_and_send(request).await?;
-        if is_put && response.status().is_success() && response.headers().contains_key("etag") {
-            *self.connector.date.lock() = date_of(&response);
+        let asked = Asked::by(&request);
+        let response = answers::check(asked, self.sign_and_send(request).await?).await?;
+        if matches!(asked, Asked::Upload { .. }) && response.status().is_success() {
+            *self.date.lock() = answers::date_of(&response);
         }
-        answers::check(asked, response).await
+        Ok(response)
     }
 }
 
-impl Connections {
-    /// A request that is refused for its signature has had no effect, so it is sent once more if we can sign it better.
+impl Connector {
+    /// A request that is refused for its signature has had no effect, so it is sent again if we can sign it better: by
+    /// the refusal's time, and then with new keys.
     async fn sign_and_send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let Some(signer) = &self.connector.signer else { return self.send(request).await };
-        let attempt = async |mut request| {
-            let signed = signer
-                .sign(&mut request)
-                .await
-                .map_err(|fault| HttpError::new(HttpErrorKind::Unknown, fault))?;
-            Ok::<_, HttpError>((self.send(request).await?, signed))
+        let Some(signer) = &self.signer else { return self.send(request).await };
+        let attempt = async |clock| {
+            let mut request = request.clone();
+            let keys = signer.sign(&mut request, clock).await;
+            let keys = keys.map_err(|fault| HttpError::new(HttpErrorKind::Unknown, fault))?;
+            Ok::<_, HttpError>((answers::doubts_signature(self.send(request).await?).await?, keys))
         };
-        let (response, signed) = attempt(request.clone()).await?;
-        let (response, is_about_the_signature) = answers::doubts_signature(response).await?;
-        if is_about_the_signature && signer.mend(signed, date_of(&response)).await {
-            return Ok(attempt(request).await?.0);
+        let ((response, doubt), keys) = attempt(signer.clock.correction()).await?;
+        let Some(Doubt { time }) = doubt else { return Ok(response) };
+        if let Some(correction) = time.and_then(|time| signer.clock.correction_to(time)) {
+            let ((response, doubt), _) = attempt(correction).await?;
+            // The time may be a proxy's, and wrong. It is kept only once a signature of that time has been taken.
+            if doubt.is_none() {
+                if !response.status().is_server_error() {
+                    signer.clock.correct(correction);
+                }
+                return Ok(response);
+            }
+        }
+        if signer.keys.replace(&keys).await {
+            return Ok(attempt(signer.clock.correction()).await?.0.0);
         }
         Ok(response)
     }
@@ -92,9 +92,4 @@ impl Connections {
         }
         self.pool.send(request).await
     }
-}
-
-fn date_of(response: &HttpResponse) -> Option<i64> {
-    let date = jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(response.headers().get("date")?);
-    date.ok().map(jiff::Timestamp::as_microsecond)
 }

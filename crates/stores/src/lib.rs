@@ -16,6 +16,7 @@ mod s3;
 mod settings;
 mod signature;
 mod striped;
+mod transport;
 
 pub use latency::{Curve, Latency, Method};
 pub use memory::MemoryStore;

@@ -4,13 +4,14 @@
 //! bursts, and what one keeps idle after its burst the others are refused. But to give them up soon at all times would
 //! cost a quiet node a handshake for most requests. So we do that only while connections are being refused.
 
+use std::time::Duration;
+
 use bucket::LONGEST_WAIT;
 use host::{Host, Instant, TICK};
-use object_store::{
-    ClientOptions,
-    client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, ReqwestConnector},
-};
+use object_store::client::{HttpClient, HttpError, HttpRequest, HttpResponse};
 use parking_lot::Mutex;
+
+use crate::transport::Transport;
 
 /// Lookups and takeovers read less, so they share their connections with all other requests.
 const LARGE_READ_BYTES: u64 = 128 << 10;
@@ -19,7 +20,7 @@ const REFUSALS: u32 = 4;
 
 pub struct Pool {
     host: Host,
-    options: ClientOptions,
+    transport: Transport,
     state: Mutex<State>,
 }
 
@@ -38,17 +39,19 @@ struct Clients {
 }
 
 impl Clients {
-    fn new(options: &ClientOptions) -> object_store::Result<Self> {
-        let client = || ReqwestConnector::default().connect(options);
-        Ok(Self { usual: client()?, for_large_reads: client()? })
+    fn new(transport: &Transport, idle: Option<Duration>) -> Result<Self, String> {
+        Ok(Self { usual: transport.client(idle)?, for_large_reads: transport.client(idle)? })
     }
 }
 
 impl Pool {
-    pub fn new(options: &ClientOptions) -> object_store::Result<Self> {
-        let state =
-            State { clients: Clients::new(options)?, is_sparing: false, failures: Default::default() };
-        Ok(Self { host: Host::real(), options: options.clone(), state: Mutex::new(state) })
+    pub fn new(transport: Transport) -> Result<Self, String> {
+        let state = State {
+            clients: Clients::new(&transport, None)?,
+            is_sparing: false,
+            failures: Default::default(),
+        };
+        Ok(Self { host: Host::real(), transport, state: Mutex::new(state) })
     }
 
     pub async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
@@ -68,10 +71,8 @@ impl Pool {
         let (count, last) = state.failures;
         let must_spare = count >= REFUSALS && now - last < 2 * LONGEST_WAIT;
         if std::mem::replace(&mut state.is_sparing, must_spare) != must_spare {
-            let options = self.options.clone();
-            let options = if must_spare { options.with_pool_idle_timeout(2 * TICK) } else { options };
             // The same options have worked before. If they now fail, the old clients still do.
-            if let Ok(clients) = Clients::new(&options) {
+            if let Ok(clients) = Clients::new(&self.transport, must_spare.then_some(2 * TICK)) {
                 state.clients = clients;
             }
         }

@@ -1,7 +1,7 @@
 //! Single requests to S3, or to anything that speaks its protocol.
 //!
 //! The library's own retries are off: after one, "already exists" could mean our own first try.
-//! And an object is absent only if the bucket says `NoSuchKey`, never for any other 404.
+//! And an object is absent only if the bucket says `NoSuchKey`, never for any other 404: see [`crate::answers`].
 
 use std::{error::Error, ops::Range, sync::Arc};
 
@@ -19,6 +19,7 @@ use object_store::{
 use crate::{
     answers::{Page, element},
     connector::{Connector, LastDate, Substitute},
+    pool::Pool,
     settings::Settings,
 };
 
@@ -52,7 +53,8 @@ impl S3Store {
             let settings = Settings::new(&host, name, variables.into_iter().collect())?;
             let (signer, pays_for_requests) =
                 (settings.signer(&host)?.map(Arc::new), settings.pays_for_requests());
-            let connector = Connector { date: date.clone(), signer, pays_for_requests };
+            let pool = Arc::new(Pool::new(settings.transport()?)?);
+            let connector = Connector { pool, date: date.clone(), signer, pays_for_requests };
             let client = settings.unsigned().with_http_connector(connector).build();
             Ok((client.map_err(|error| error.to_string())?, settings.bucket_url()?.into()))
         };
@@ -108,7 +110,7 @@ impl Store for S3Store {
                 Ok(_) if wants_nothing => Ok(Some(Bytes::new())),
                 Ok(found) => found.bytes().await.map(Some).map_err(fault),
                 Err(error) => match response(&error) {
-                    Some((404, body)) if body.contains("NoSuchKey") => Ok(None),
+                    Some((404, body)) if element(body, "Code") == Some("NoSuchKey") => Ok(None),
                     Some((416, _)) => Ok(Some(Bytes::new())),
                     _ => Err(fault(error)),
                 },

@@ -13,11 +13,15 @@ use crate::{
     credentials::{Issuer, Keys},
     profile::Profile,
     signature::{BucketClock, Signer},
+    transport::Transport,
 };
+
+const ENDPOINTS: [&str; 3] = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
 
 pub struct Settings {
     name: String,
     variables: BTreeMap<String, String>,
+    addresses: Addresses,
     http: ClientOptions,
     library: AmazonS3Builder,
 }
@@ -27,6 +31,7 @@ impl Settings {
         let mut settings = Self {
             name: name.into(),
             variables,
+            addresses: Addresses::new(host),
             http: ClientOptions::new(),
             library: AmazonS3Builder::new(),
         };
@@ -41,8 +46,9 @@ impl Settings {
                 setting => library = library.with_config(setting, value),
             }
         }
-        let http = settings.authorities()?.into_iter().fold(http, ClientOptions::with_root_certificate);
-        settings.http = http.with_dns_resolver(Arc::new(Addresses::new(host)));
+        let authorities = settings.authorities(Certificate::from_pem_bundle)?;
+        let http = authorities.into_iter().fold(http, ClientOptions::with_root_certificate);
+        settings.http = http.with_dns_resolver(Arc::new(settings.addresses.clone()));
         let no_retries = RetryConfig { max_retries: 0, ..RetryConfig::default() };
         settings.library =
             library.with_bucket_name(name).with_client_options(settings.http.clone()).with_retry(no_retries);
@@ -53,15 +59,12 @@ impl Settings {
         names.iter().find_map(|name| self.variables.get(*name)).map(String::as_str)
     }
 
-    /// As the library reads a boolean.
     fn is_on(&self, name: &str) -> bool {
-        self.get(&[name])
-            .is_some_and(|value| ["true", "1", "on", "yes", "y"].contains(&&*value.to_lowercase()))
+        self.get(&[name]).is_some_and(is_true)
     }
 
     fn endpoint(&self) -> Option<&str> {
-        self.get(&["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"])
-            .map(|it| it.trim_end_matches('/'))
+        self.get(&ENDPOINTS).map(|it| it.trim_end_matches('/'))
     }
 
     fn region(&self) -> &str {
@@ -70,6 +73,13 @@ impl Settings {
 
     /// Puts AWS's variables that the library lacks into its words.
     fn translate(&mut self) {
+        // A host is sent in lower case, so it must be signed in lower case.
+        for name in ENDPOINTS {
+            if let Some(url) = self.variables.get_mut(name) {
+                let path = url.match_indices('/').nth(2).map_or(url.len(), |(at, _)| at);
+                url[..path].make_ascii_lowercase();
+            }
+        }
         if let Some(endpoint) = self.variables.remove("AWS_EC2_METADATA_SERVICE_ENDPOINT") {
             self.variables
                 .entry("AWS_METADATA_ENDPOINT".into())
@@ -106,14 +116,19 @@ impl Settings {
     }
 
     /// Those to trust beside the system's.
-    fn authorities(&self) -> Result<Vec<Certificate>, String> {
+    fn authorities<C, E>(&self, parse: fn(&[u8]) -> Result<Vec<C>, E>) -> Result<Vec<C>, String> {
         let Some(path) = self.get(&["AWS_CA_BUNDLE"]) else { return Ok(Vec::new()) };
         let text =
             std::fs::read(path).map_err(|error| format!("cannot read AWS_CA_BUNDLE, {path}: {error}"))?;
-        match Certificate::from_pem_bundle(&text) {
+        match parse(&text) {
             Ok(certificates) if !certificates.is_empty() => Ok(certificates),
             _ => Err(format!("AWS_CA_BUNDLE, {path}, must hold certificates in PEM form")),
         }
+    }
+
+    pub fn transport(&self) -> Result<Transport, String> {
+        let authorities = self.authorities(reqwest::Certificate::from_pem_bundle)?;
+        Ok(Transport { options: self.http.clone(), authorities, addresses: self.addresses.clone() })
     }
 
     /// It ends with a slash. With virtual-hosted requests an endpoint is one bucket's own, and the name is sent nowhere.
@@ -201,6 +216,11 @@ impl Settings {
     }
 }
 
+/// As the library reads a boolean.
+pub fn is_true(value: &str) -> bool {
+    ["true", "1", "on", "yes", "y"].contains(&&*value.to_lowercase())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -219,6 +239,7 @@ mod tests {
         let hosted = "VIRTUAL_HOSTED_STYLE_REQUEST=true ENDPOINT_URL";
         for (given, expected) in [
             ("ENDPOINT_URL=http://a/ ENDPOINT_URL_S3=http://b/".into(), Some("http://b/ledger/")),
+            ("ENDPOINT_URL=HTTP://MinIO.corp/Path".into(), Some("http://minio.corp/Path/ledger/")),
             (format!("{hosted}=https://ledger.example"), Some("https://ledger.example/")),
             (format!("{hosted}=https://vault.ledger.example"), None),
             ("USE_FIPS_ENDPOINT=true REGION=r".into(), Some("https://ledger.s3-fips.r.amazonaws.com/")),

@@ -1,6 +1,6 @@
 //! Signing requests, by the bucket's time.
 //!
-//! S3 refuses a signature that is dated 15 minutes from its own clock. We trust no clock of ours, so a refusal's `Date`
+//! S3 refuses a signature that is dated 15 minutes from its own clock. We trust no clock of ours, so a refusal's time
 //! corrects it. The library that builds our requests can sign only by the machine's, and so it signs nothing.
 
 use std::{
@@ -39,12 +39,39 @@ impl BucketClock {
     pub fn new(host: &Host) -> Self {
         Self(host.clone(), Arc::default())
     }
+
+    pub fn correction(&self) -> i64 {
+        self.1.load(Relaxed)
+    }
+
+    /// The one that would give this time, unless ours is near enough.
+    pub fn correction_to(&self, time: i64) -> Option<i64> {
+        let ahead = time - self.0.wall_micros();
+        is_far(ahead, self.correction()).then_some(ahead)
+    }
+
+    pub fn correct(&self, ahead: i64) {
+        if is_far(self.1.swap(ahead, Relaxed), ahead) {
+            tracing::warn!(
+                seconds = ahead / 1_000_000,
+                "requests are now signed by the bucket's clock, which is so far ahead of ours"
+            );
+        }
+    }
+
+    fn now_with(&self, correction: i64) -> SystemTime {
+        let micros = self.0.wall_micros() + correction;
+        SystemTime::UNIX_EPOCH + Duration::from_micros(micros.try_into().unwrap_or(0))
+    }
+}
+
+fn is_far(one: i64, other: i64) -> bool {
+    Duration::from_micros(one.abs_diff(other)) > TOLERATED_SKEW
 }
 
 impl TimeSource for BucketClock {
     fn now(&self) -> SystemTime {
-        let micros = self.0.wall_micros() + self.1.load(Relaxed);
-        SystemTime::UNIX_EPOCH + Duration::from_micros(micros.try_into().unwrap_or(0))
+        self.now_with(self.correction())
     }
 }
 
@@ -61,11 +88,9 @@ pub struct Signer {
     pub signs_bodies: bool,
 }
 
-/// What a request was signed with.
-pub struct Signed(Credentials, SystemTime);
-
 impl Signer {
-    pub async fn sign(&self, request: &mut HttpRequest) -> Result<Signed, Fault> {
+    /// Returns the keys that it used.
+    pub async fn sign(&self, request: &mut HttpRequest, correction: i64) -> Result<Credentials, Fault> {
         // The library has hashed most bodies already.
         let digest =
             request.headers().get("x-amz-checksum-sha256").and_then(|it| BASE64_STANDARD.decode(it).ok());
@@ -78,14 +103,18 @@ impl Signer {
                 SignableBody::Bytes(&bytes)
             }
         };
-        let signed = Signed(self.keys.current().await?, self.clock.now());
+        let keys = self.keys.current().await?;
         let mut settings = SigningSettings::default();
         settings.payload_checksum_kind = PayloadChecksumKind::XAmzSha256;
         settings.percent_encoding_mode = PercentEncodingMode::Single;
         settings.uri_path_normalization_mode = UriPathNormalizationMode::Disabled;
-        let identity = signed.0.clone().into();
+        let identity = keys.clone().into();
         let parameters = SigningParams::builder().identity(&identity).region(&self.region).name("s3");
-        let parameters = parameters.time(signed.1).settings(settings).build().map_err(unsignable)?;
+        let parameters = parameters
+            .time(self.clock.now_with(correction))
+            .settings(settings)
+            .build()
+            .map_err(unsignable)?;
         let headers =
             request.headers().iter().filter_map(|(name, it)| Some((name.as_str(), it.to_str().ok()?)));
         let signable =
@@ -97,26 +126,7 @@ impl Signer {
             let name = http::HeaderName::try_from(name).map_err(unsignable)?;
             request.headers_mut().insert(name, value.try_into().map_err(unsignable)?);
         }
-        Ok(signed)
-    }
-
-    /// Learns from a refusal that has this `date`. Returns whether a new signature would be a better one.
-    pub async fn mend(&self, Signed(keys, time): Signed, date: Option<i64>) -> bool {
-        let signed_at = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as i64;
-        match date {
-            Some(date) if Duration::from_micros(date.abs_diff(signed_at)) > TOLERATED_SKEW => {
-                let BucketClock(host, correction) = &self.clock;
-                let ahead = date - host.wall_micros();
-                if Duration::from_micros(correction.swap(ahead, Relaxed).abs_diff(ahead)) > TOLERATED_SKEW {
-                    tracing::warn!(
-                        seconds = ahead / 1_000_000,
-                        "requests are now signed by the bucket's clock, which is so far ahead of ours"
-                    );
-                }
-                true
-            }
-            _ => self.keys.replace(&keys).await,
-        }
+        Ok(keys)
     }
 }
 

@@ -34,7 +34,8 @@ pub async fn serve<F: Future<Output = Answer> + Send + 'static>(
 }
 
 pub fn answer(status: u16, body: impl Into<Bytes>) -> Answer {
-    Response::builder().status(status).header("etag", "\"1\"").body(Full::new(body.into())).unwrap()
+    let head = Response::builder().status(status).header("etag", "\"1\"").header("x-amz-request-id", "1");
+    head.body(Full::new(body.into())).unwrap()
 }
 
 pub fn error(status: u16, code: &str) -> Answer {
