@@ -2,14 +2,16 @@
 
 mod contract;
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
-use bucket::{Bucket, Store};
+use bucket::{Bucket, Listed, Reply, Store};
+use bytes::Bytes;
 use host::Host;
 use lab::{
     bucket::{Args, Capacity, Faults, Server, secure_variables, variables},
     cluster::{Cluster, Options, Storage},
 };
+use parking_lot::Mutex;
 use stores::{Latency, MemoryStore, S3Store, Striped};
 
 const QUICK: Latency = Latency::millis(0, 3);
@@ -64,6 +66,49 @@ async fn a_secure_local_bucket_that_closes_its_connections() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn memory() {
     contract(MemoryStore::new(Host::real(), QUICK)).await;
+}
+
+/// A PUT under `etags/` lands again just after the next listing there, in a later second, as a hedged copy can.
+struct Echoing(MemoryStore, Mutex<Option<(String, Bytes)>>);
+
+impl Store for Echoing {
+    fn get(&self, key: &str, range: Option<Range<u64>>) -> Reply<Option<Bytes>> {
+        self.0.get(key, range)
+    }
+
+    fn put(&self, key: &str, body: Bytes) -> Reply<()> {
+        if key.starts_with("etags/") {
+            *self.1.lock() = Some((key.into(), body.clone()));
+        }
+        self.0.put(key, body)
+    }
+
+    fn create(&self, key: &str, body: Bytes) -> Reply<bool> {
+        self.0.create(key, body)
+    }
+
+    fn delete(&self, keys: Vec<String>) -> Reply<()> {
+        self.0.delete(keys)
+    }
+
+    fn list(&self, prefix: &str, after: Option<&str>, limit: usize) -> Reply<Vec<Listed>> {
+        let echo = self.1.lock().take_if(|_| prefix == "etags/");
+        let (store, listing) = (self.0.clone(), self.0.list(prefix, after, limit));
+        Box::pin(async move {
+            let listed = listing.await;
+            if let Some((key, body)) = echo {
+                // The listing's own hedged copy must not overtake this, so the thread waits.
+                std::thread::sleep(Duration::from_millis(1100));
+                store.put(&key, body).await?;
+            }
+            listed
+        })
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_store_where_a_copy_of_a_put_lands_between_two_listings() {
+    contract(Echoing(MemoryStore::new(Host::real(), QUICK), Mutex::default())).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

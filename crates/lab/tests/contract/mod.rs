@@ -36,19 +36,14 @@ async fn reads(bucket: &Bucket) {
 
 /// Heartbeats are watched by listing them, so a change must show even at the same size.
 async fn etags(bucket: &Bucket) {
-    bucket.put("etags/beat", "one".into()).await;
+    // A PUT may be sent twice, and the later copy would move the object's date between the listings. A create's has no effect.
+    bucket.create("etags/beat", "one".into()).await;
     let first = bucket.list("etags/", None).await;
     assert_eq!(bucket.list("etags/", None).await, first);
-    // A late copy of the first write may undo the second, so write until it shows.
-    for _ in 0..10 {
-        bucket.put("etags/beat", "two".into()).await;
-        let second = bucket.list("etags/", None).await;
-        assert_eq!((second.len(), second[0].size), (1, 3));
-        if second[0].etag != first[0].etag {
-            return;
-        }
-    }
-    panic!("the ETag did not change");
+    bucket.put("etags/beat", "two".into()).await;
+    let second = bucket.list("etags/", None).await;
+    assert_eq!((second.len(), second[0].size), (1, 3));
+    assert_ne!(second[0].etag, first[0].etag);
 }
 
 async fn races(host: &Host, bucket: &Bucket) {
