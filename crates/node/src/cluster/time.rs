@@ -207,13 +207,13 @@ impl Timekeeper {
         self.hear_the_dead().await.map(|()| passed_over)
     }
 
-    /// Recovering a log takes our clock past it. Nobody can read what a damaged one holds, so its clock is of no use.
+    /// Recovering a log takes our clock past it. Nobody can read what a damaged one holds, so its writer need only be stopped.
     async fn hear_the_dead(&self) -> Result<(), Refusal> {
         self.hear_the_dead_of(&self.members.roster()).await
     }
 
     async fn hear_the_dead_of(&self, roster: &Roster) -> Result<(), Refusal> {
-        let logs = roster.gone.iter().map(|&dead| self.recovery.logs.recover(dead, &*self.recovery));
+        let logs = roster.gone.iter().map(|&dead| self.recovery.logs.stop(dead, &*self.recovery));
         self.health.within_deadline(join_all(logs)).await?;
         Ok(())
     }

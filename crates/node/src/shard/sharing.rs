@@ -153,7 +153,7 @@ impl Sharer {
         Ok(self.host.timeout(LOCK_PATIENCE, recall).await.ok_or(Cause::Unreachable)?)
     }
 
-    /// Returns once each node has answered, or its log has been recovered. One that is on standby has no copy.
+    /// Returns once each node has answered, or has been stopped. One that is on standby has no copy.
     async fn hear_from_all(&self, request: impl Fn() -> Request) {
         let roster = self.members.roster();
         let hear = async |node: IncarnationId| {
@@ -163,8 +163,7 @@ impl Sharer {
                 }
                 self.host.sleep(POLL_EVERY).await;
             }
-            // A log that turns out to be damaged has been sealed all the same.
-            _ = self.recovery.logs.recover(node, &*self.recovery).await;
+            self.recovery.logs.stop(node, &*self.recovery).await;
         };
         let is_asked =
             |node: &IncarnationId| !roster.live[node].is_on_standby || self.peers.is_answering(*node);

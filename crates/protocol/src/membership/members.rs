@@ -536,11 +536,12 @@ impl Members {
         let watched_for = since_last.min(2 * WATCH_EVERY);
         state.listing_since = None;
         if !seen.contains_key(&me) {
-            self.log.end("our peers have removed us");
+            // Such a listing may be false throughout, so nobody is given up for it.
+            return self.log.end("our peers have removed us");
         }
-        let removed =
-            state.watched.extract_if(.., |node, it| !seen.contains_key(node) && it.met_at < listing);
-        self.departed.write().extend(removed.map(|(node, _)| node));
+        state.watched.retain(|&node, it| {
+            seen.contains_key(&node) || it.met_at >= listing || self.keeps_unlisted(node, it)
+        });
         let our_date = seen.get(&me).and_then(|marks| marks.date);
         let step = std::mem::replace(&mut state.date, our_date)
             .zip(our_date)
@@ -593,6 +594,17 @@ impl Members {
             state.beats_seen_at.push_front(now);
         }
         self.publish(&state);
+    }
+
+    /// A node's marks are deleted once its log is sealed, and by then it has been announced. Otherwise the bucket may have
+    /// lost its heartbeat, and it may be serving. So it stays among the dead, whose logs must be sealed.
+    fn keeps_unlisted(&self, node: IncarnationId, watched: &mut Watched) -> bool {
+        if watched.announced {
+            self.departed.write().insert(node);
+            return false;
+        }
+        self.give_up(node, watched, "its heartbeat is missing");
+        true
     }
 
     fn publish(&self, state: &State) {

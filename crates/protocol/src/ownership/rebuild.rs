@@ -142,9 +142,7 @@ impl<S: Snapshots, P: RecoveryPeers> Rebuild<'_, S, P> {
         // Claiming the group has fenced every holder but the former ones.
         let resolved = self.resolve(record).await.unwrap_or_default();
         for &(_, holder) in resolved.logs.iter().filter(|log| !record.logs.contains(log)) {
-            if self.recovery.recover(holder, self.peers).await.is_err() {
-                self.recovery.fence(holder).await;
-            }
+            self.recovery.stop(holder, self.peers).await;
         }
         // An older build may have made that claim as it woke from an upgrade, and have stored no fence.
         join_all(record.logs.iter().map(|&(_, holder)| self.recovery.store_fence(holder))).await;

@@ -15,7 +15,7 @@ use futures::{
     FutureExt,
     future::{OptionFuture, join, join_all},
 };
-use host::{Host, Instant, Map};
+use host::{Host, Instant, Map, Set};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -87,6 +87,8 @@ pub struct LogRecovery {
     pub(crate) me: IncarnationId,
     resolver: Arc<Resolver>,
     known: Mutex<Map<IncarnationId, (Slot, Instant)>>,
+    /// The writers of damaged logs that we have [fenced](Self::fence).
+    fenced: Mutex<Set<IncarnationId>>,
 }
 
 impl LogRecovery {
@@ -98,7 +100,8 @@ impl LogRecovery {
         resolver: &Arc<Resolver>,
     ) -> Self {
         let (host, bucket, resolver) = (host.clone(), bucket.for_class(Class::Recovery), resolver.clone());
-        Self { host, bucket, clock: clock.clone(), me, resolver, known: Mutex::default() }
+        let (known, fenced) = Default::default();
+        Self { host, bucket, clock: clock.clone(), me, resolver, known, fenced }
     }
 
     pub(crate) fn of_a_tool(host: &Host, bucket: &Bucket) -> Self {
@@ -116,7 +119,7 @@ impl LogRecovery {
         truncation::newest(&self.bucket, writer, 0).await.is_ok_and(|point| point.sealed_index.is_some())
     }
 
-    /// Seals and indexes `writer`'s log, unless that has been done already. Once this returns, none of that
+    /// Seals and indexes `writer`'s log, unless that has been done already. Once this succeeds, none of that
     /// writer's leases is current.
     pub async fn recover(
         &self,
@@ -180,10 +183,21 @@ impl LogRecovery {
         }
     }
 
+    /// For whoever goes on without the log's contents. Once this returns, `writer` confirms nothing more. A recovery that
+    /// fails does not show that: it may have stopped before its seals.
+    pub async fn stop(&self, writer: IncarnationId, peers: &impl RecoveryPeers) {
+        if self.recover(writer, peers).await.is_err() {
+            Box::pin(self.fence(writer)).await;
+        }
+    }
+
     /// Ends `writer`'s leases, though its log cannot be recovered. That stays possible, once the damage is mended.
     pub(crate) async fn fence(&self, writer: IncarnationId) {
-        seal::fence(&self.bucket, writer).await;
-        join(self.store_fence(writer), read_lease::wait_out(&self.host)).await;
+        if !self.fenced.lock().contains(&writer) {
+            seal::fence(&self.bucket, writer).await;
+            join(self.store_fence(writer), read_lease::wait_out(&self.host)).await;
+            self.fenced.lock().insert(writer);
+        }
     }
 
     /// For a log that is sealed.

@@ -232,3 +232,12 @@ pub async fn only_one_peer_gives_a_node_up(cluster: &Cluster) -> Step {
     cluster.sleep(millis(500)).await;
     Ok(())
 }
+
+/// The same stories have another name for a bucket whose GETs confirm reads, as they usually do.
+pub use self::{
+    a_deposed_owner_goes_on_serving as a_deposed_owner_goes_on_serving_with_gets,
+    a_deposed_owner_writes_past_a_slow_position as a_deposed_owner_writes_past_a_slow_position_with_gets,
+    a_void_truncation_point_takes_a_freed_key as a_void_truncation_point_takes_a_freed_key_with_gets,
+    an_old_write_is_answered_after_the_seal as an_old_write_is_answered_after_the_seal_with_gets,
+    writes_land_after_their_log_is_collected as writes_land_after_their_log_is_collected_with_gets,
+};

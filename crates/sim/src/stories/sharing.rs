@@ -387,6 +387,61 @@ pub async fn a_zombie_keeps_its_copy_of_a_shared_database(cluster: &Cluster) -> 
     rates.verdict().await
 }
 
+/// Its peers cannot recover its log, and it hears of nothing. The log is mended afterwards.
+pub async fn a_zombie_with_a_damaged_log_keeps_its_copy_of_a_shared_database(cluster: &Cluster) -> Step {
+    let rates = Rates::begin(cluster).await?;
+    let (owner, zombie, database) = rates.cast()?;
+    let points = format!("/truncation/{}/", cluster.incarnation(zombie)?);
+    cluster.expect(async || !cluster.bucket.keys(&points).is_empty()).await?;
+    let _no_more = cluster.traps.stall(Point::before(Verb::Create, &points).by(zombie));
+    let mut client = cluster.log_in(zombie).await.map_err(|_| Halt::Astray)?;
+    let join = format!("SELECT rate, (SELECT count(*) FROM {}.priced) FROM {RATE}", database_name(database));
+    for _ in 0..2 {
+        client.query(&join).await.map_err(|_| Halt::Astray)?;
+    }
+    cluster.sleep(secs(1)).await;
+    let sound = Vec::from_iter(cluster.bucket.content().into_iter().filter(|(key, _)| key.contains(&points)));
+    sound.iter().for_each(|(key, _)| cluster.bucket.plant(key));
+    cluster.slow_clock(zombie);
+    cluster.set_isolated(zombie, true);
+    let _ignorance = cluster.make_zombie(zombie);
+    let (rate, insert) = rates.next_rate();
+    let change = async || rates.through(owner, async |client| client.query(&insert).await.map(drop)).await;
+    let changed = cluster.expect(change).await;
+    if let (Ok(()), Some(Ok(answers))) = (&changed, cluster.world.timeout(secs(2), client.query(&join)).await)
+    {
+        rates.note_rate(field(&answers, 0), rate);
+    }
+    sound.into_iter().for_each(|(key, body)| cluster.bucket.replace(&key, body));
+    rates.wrong.take().map_or(changed, |problem| Err(Halt::Wrong(problem)))
+}
+
+/// The change's listing lacks that node, which goes on until its own next listing.
+pub async fn a_node_with_a_copy_of_a_shared_database_loses_its_heartbeat(cluster: &Cluster) -> Step {
+    let rates = Rates::begin(cluster).await?;
+    let (owner, unlisted, database) = rates.cast()?;
+    let _unaware =
+        [Verb::List, Verb::Put].map(|verb| cluster.traps.stall(Point::before(verb, "nodes/").by(unlisted)));
+    cluster.sleep(millis(300)).await;
+    rates.price(unlisted, &price(database)).await;
+    let heartbeat = format!("nodes/{}", cluster.incarnation(unlisted)?);
+    cluster
+        .bucket
+        .keys(&heartbeat)
+        .iter()
+        .any(|key| cluster.bucket.lose(key))
+        .then_some(())
+        .ok_or(Halt::Astray)?;
+    cluster.note_aimed_at(unlisted);
+    let (rate, insert) = rates.next_rate();
+    cluster
+        .expect(async || rates.through(owner, async |client| client.query(&insert).await.map(drop)).await)
+        .await?;
+    rates.note_rate(rate, 0);
+    rates.price(unlisted, &price(database)).await;
+    rates.verdict().await
+}
+
 /// Between its two statements a row is priced, the rate changes, and its node gets the new copy.
 pub async fn an_open_transaction_is_older_than_its_nodes_copy(cluster: &Cluster) -> Step {
     let rates = Rates::begin(cluster).await?;
