@@ -4,7 +4,7 @@ use std::{ffi::OsStr, path::PathBuf};
 
 use crate::{Platform, programs, run};
 
-fn installed(name: &str) -> PathBuf {
+pub fn installed(name: &str) -> PathBuf {
     let folder = std::env::var_os("BUCKETBOUND_DRIVERS").expect("the folder that programs/install filled");
     PathBuf::from(folder).join(name)
 }

@@ -7,6 +7,7 @@ mod certificates;
 mod drivers;
 mod dumps;
 mod feed;
+mod loops;
 mod security;
 mod tools;
 
