@@ -1,4 +1,4 @@
-//! Checks that a backup's target is not its source under another name. It only reads.
+//! Checks that a backup's target is not its source under another name.
 //!
 //! A backup inside its source would be lost with it. Names prove nothing, since an alias, a proxy or an endpoint that
 //! ignores the bucket's name can each lead back there.
@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::{Result, ensure};
-use bucket::{Bucket, Fault};
+use bucket::{Bucket, Fault, spread};
 use host::{Host, POLL_EVERY};
 use node::{ClusterKey, until_heartbeat};
 use protocol::{LEASE_TERM, keys};
@@ -23,7 +23,14 @@ pub async fn expect(host: &Host, from: &Bucket, source: &Location, target: &Loca
         "it is the source, or one of the two lies inside the other: back up to a place of its own"
     );
     if source_store.bucket_url() != target_store.bucket_url() {
-        let is_alias = shows_source(host, from, target, target_store.with_prefix_of(&source_store)).await?;
+        let is_alias = match shows_source(host, from, target, target_store.with_prefix_of(&source_store))
+            .await?
+        {
+            Some(is_alias) => is_alias,
+            None => {
+                shows_marker(host, target, &target_store, source_store.with_prefix_of(&target_store)).await?
+            }
+        };
         ensure!(
             !is_alias,
             "{} leads to the source's own bucket, so a backup there would be lost with it: check --to and the endpoints",
@@ -33,16 +40,39 @@ pub async fn expect(host: &Host, from: &Bucket, source: &Location, target: &Loca
     Ok(())
 }
 
-/// Whether `view`, which is the source's prefix in the target's bucket, shows what the source's nodes write at once.
-/// A copy or a replica there has the same key, but it is behind.
-async fn shows_source(host: &Host, from: &Bucket, target: &Location, view: S3Store) -> Result<bool> {
-    let view = Bucket::new(host.clone(), Arc::new(view));
-    // The target's keys may be good for its own prefix alone, which the source's are not.
+/// `None` if the bucket refuses the work, as it does keys that are good for another prefix alone.
+async fn unless_refused<T>(host: &Host, bucket: &Bucket, work: impl Future<Output = T>) -> Option<T> {
     let refused = async {
-        while !matches!(view.last_fault(), Some(Fault::Refused(_))) {
+        while !matches!(bucket.last_fault(), Some(Fault::Refused(_))) {
             host.sleep(POLL_EVERY).await;
         }
     };
+    tokio::select! {
+        done = work => Some(done),
+        () = refused => None,
+    }
+}
+
+/// Whether `view`, which is the target's prefix in the source's bucket, shows an object that we store in the target.
+async fn shows_marker(host: &Host, target: &Location, store: &S3Store, view: S3Store) -> Result<bool> {
+    let [store, view] = [store.clone(), view].map(|it| Bucket::new(host.clone(), Arc::new(it)));
+    let name = format!("{:016x}", host.random());
+    let marker = format!("{}/probe/{name}/apart", spread(&name));
+    target.reach(host, &store, store.create(&marker, name.into())).await?;
+    let seen = unless_refused(host, &view, target.reach(host, &view, view.get(&marker))).await;
+    store.delete(vec![marker]).await;
+    if seen.is_none() {
+        tracing::warn!(
+            "neither side's keys may read the other's prefix, so we cannot check that the target is another bucket"
+        );
+    }
+    Ok(seen.transpose()?.flatten().is_some())
+}
+
+/// Whether `view`, which is the source's prefix in the target's bucket, shows what the source's nodes write at once.
+/// A copy or a replica there has the same key, but it is behind. `None` if we may not look.
+async fn shows_source(host: &Host, from: &Bucket, target: &Location, view: S3Store) -> Result<Option<bool>> {
+    let view = Bucket::new(host.clone(), Arc::new(view));
     let compare = async {
         if target.reach(host, &view, view.get(ClusterKey::OBJECT)).await?
             != from.get(ClusterKey::OBJECT).await
@@ -54,10 +84,7 @@ async fn shows_source(host: &Host, from: &Bucket, target: &Location, view: S3Sto
         let (before, seen, after) = (heartbeats(from).await, heartbeats(&view).await, heartbeats(from).await);
         Ok(seen.difference(&old).any(|beat| before.contains(beat) || after.contains(beat)))
     };
-    tokio::select! {
-        is_same = compare => is_same,
-        () = refused => Ok(false),
-    }
+    unless_refused(host, &view, compare).await.transpose()
 }
 
 async fn heartbeats(bucket: &Bucket) -> BTreeSet<(String, String, u64)> {

@@ -361,6 +361,27 @@ async fn a_node_that_is_started_on_a_backup_writes_nothing_until_it_is_promoted(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_target_whose_keys_are_for_its_prefix_alone_is_refused_only_in_the_sources_bucket() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let source = Cluster::start(without_latency(dir.path(), 1)).await?;
+    for (bucket, is_apart) in [("/bucketbound", false), ("/elsewhere", true)] {
+        let narrow = proxy::before(source.control()?.url().to_owned(), move |request| {
+            let uri = request.uri().to_string();
+            *request.uri_mut() = uri.replacen("/vault", bucket, 1).parse().unwrap();
+            (!uri.contains("nightly") && !uri.contains("?delete")).then(|| proxy::error(403, "AccessDenied"))
+        })
+        .await;
+        let ended =
+            command(&source, &["backup", "--to", "s3://vault/nightly", "--to-endpoint", &narrow]).await?;
+        assert_eq!(ended.status.success(), is_apart, "{ended:?}");
+        assert_eq!(String::from_utf8(ended.stderr)?.contains("the source's own bucket"), !is_apart);
+    }
+    let beside = S3Store::with_variables("s3://bucketbound/nightly", source.variables("check")).unwrap();
+    assert_eq!(Bucket::new(Host::real(), Arc::new(beside)).list("", None).await, []);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_target_that_is_the_source_by_any_name_is_refused_before_anything_is_written() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let source = Cluster::start(without_latency(dir.path(), 1)).await?;
