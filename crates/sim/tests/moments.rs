@@ -49,3 +49,16 @@ fn a_fleet_table_and_the_present_agree_on_the_order_of_two_writes() {
         );
     });
 }
+
+#[test]
+fn a_moment_that_is_asked_for_after_begin_holds_every_commit_before_the_question() {
+    on_the_first_of(1, 60 * SECOND, async |cluster| {
+        let mut client = cluster.log_in(0).await.unwrap();
+        client.query("BEGIN").await.unwrap();
+        ask(cluster, "UPDATE shop.balance SET cents = 7").await;
+        let told = client.query("SELECT now()").await.unwrap();
+        let moment = told[0].rows[0].text(0).unwrap();
+        let read = format!("SET bucketbound.as_of = '{moment}'; SELECT cents FROM shop.balance");
+        assert_eq!(ask(cluster, &read).await, "7");
+    });
+}

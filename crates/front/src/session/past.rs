@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 use sql::{ALWAYS_THERE, Answer, DatabaseId, Privileges, Statement, scan::Placement};
 use values::{Interval, Result, SqlError, SqlState, fail};
 
-use super::{Session, transaction::Status};
+use super::Session;
 use crate::{
     Backend, Reads, Routed, Terms,
     audit::Change,
@@ -157,13 +157,9 @@ impl<B: Backend> Session<'_, B> {
         let agreed =
             self.watch.limit(limit, &self.cancel, pin!(self.backend.agree_on_time(&self.cancel))).await;
         let Some(agreed) = agreed? else { return Ok(()) };
-        // The time of a BEGIN stands unless this machine's clock has turned out to be behind.
-        let is_provisional =
-            matches!(self.block.status, Status::Idle) || agreed > self.front.host.wall_micros();
-        if is_provisional {
-            self.block.start_at(agreed);
-            (statement.now, statement.elapsed) = (agreed, 0);
-        }
+        // Nobody has seen the time of a BEGIN, which drivers send unasked, and only this one has a place in the order.
+        self.block.start_at(agreed);
+        (statement.now, statement.elapsed) = (agreed, 0);
         Ok(())
     }
 
