@@ -10,7 +10,7 @@ A model found it while checking [the fix for a failover](bug-debeziums-snapshot-
 
 **What remains** is a kill, and a node that is cut off from its peers, which closes all sessions after 2 s. A dead node can do nothing, and the offset is in Debezium's own store.
 
-The tests are `debezium_may_finish_its_chunk_while_its_node_stops` and `debeziums_chunk_fails_with_its_connection_as_on_postgres`.
+The tests are `debezium_may_finish_its_chunk_while_its_node_stops` and `known_bug_debeziums_chunk_fails_with_its_connection`.
 
 ## PostgreSQL does the same
 

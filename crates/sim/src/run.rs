@@ -176,7 +176,6 @@ async fn outlast_a_fault(cluster: &Cluster) -> Result<(), Failure> {
 pub fn heal(cluster: &Cluster) {
     cluster.bucket.set_weather(Weather::default());
     cluster.bucket.limit_rate(u32::MAX);
-    cluster.bucket.set_clock(0, 100);
     for node in cluster.machines() {
         cluster.bucket.set_reachable(node, true);
         cluster.set_isolated(node, false);

@@ -56,6 +56,22 @@ fn known_bug_a_new_node_waits_for_a_slow_clock_at_the_bucket() {
     });
 }
 
+/// In about one seed of twelve, the survivor is lost as the calm begins, and the other comes back as a new incarnation.
+#[test]
+#[should_panic(expected = "did not serve")]
+fn known_bug_a_slow_clock_at_the_bucket_outlasts_the_calm() {
+    const STORY: &str = "one_of_a_pair_vanishes_while_the_buckets_clock_is_slow";
+    let mut story = Story::named(STORY).unwrap();
+    story.play = |cluster| {
+        Box::pin(async move {
+            (Story::named(STORY).unwrap().play)(cluster).await?;
+            cluster.bucket.set_clock(0, 5);
+            Ok(())
+        })
+    };
+    (0..200).for_each(|seed| _ = story.run(seed).result.unwrap_or_else(|failure| panic!("{failure}")));
+}
+
 /// The bucket's clock stands still and then catches up, which seems to bear the racing clock out.
 #[test]
 fn a_racing_clock_is_not_believed_when_the_buckets_leaps() {

@@ -7,6 +7,8 @@ use sim::{Figures, Forecast};
 
 /// Each merchant has about 500 pages, so an owner that lacks them waits for the bucket.
 const WITH_CUSTOMERS: &str = "--nodes 4 --rate 4000 --merchants 60 --customers 10000 --hop-micros 2000";
+/// Each has about a hundred.
+const WITH_MORE_MERCHANTS: &str = "--nodes 4 --rate 4000 --merchants 200 --customers 2000 --hop-micros 2000";
 
 fn forecast(flags: &str) -> Figures {
     Forecast::parse_from(["forecast"].into_iter().chain(flags.split(' '))).run().unwrap()
@@ -15,10 +17,12 @@ fn forecast(flags: &str) -> Figures {
 /// A thousand transactions a second go to its databases.
 #[test]
 fn a_node_that_leaves_aborts_nothing_and_makes_few_transactions_late() {
-    let figures = forecast(&format!("{WITH_CUSTOMERS} --seconds 2 --fault leave"));
-    let [reads, writes, payments] = figures.late();
-    assert!(figures.moves() > 8 && figures.setbacks() == 0, "{figures}");
-    assert!(reads < 15 && reads + writes + payments < 110, "{figures}");
+    for (load, moves) in [(WITH_CUSTOMERS, 8), (WITH_MORE_MERCHANTS, 20)] {
+        let figures = forecast(&format!("{load} --seconds 2 --fault leave"));
+        let [reads, writes, payments] = figures.late();
+        assert!(figures.moves() > moves && figures.setbacks() == 0, "{figures}");
+        assert!(reads < 15 && reads + writes + payments < 110, "{figures}");
+    }
 }
 
 #[test]

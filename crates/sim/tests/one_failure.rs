@@ -34,8 +34,8 @@ fn a_limping_node_does_not_fill_the_pool() {
 
 #[test]
 fn the_others_are_prompt_again_within_ten_seconds_of_a_node_beginning_to_stall() {
-    for flags in ["", " --sequencer"] {
-        let usual = "forecast --nodes 8 --rate 4000 --merchants 2000 --seconds 12 --fault stall".to_owned();
+    for flags in ["2000", "2000 --sequencer", "4000", "4000 --sequencer"] {
+        let usual = "forecast --nodes 8 --merchants 2000 --seconds 12 --fault stall --rate ".to_owned();
         let figures = Forecast::parse_from((usual + flags).split(' ')).run().unwrap();
         assert!(
             figures.p99_by_second()[9..].iter().all(|&p99| p99 < Duration::from_millis(200)),

@@ -183,5 +183,7 @@ pub async fn one_of_a_pair_vanishes_while_the_buckets_clock_is_slow(cluster: &Cl
     let _harm = cluster.harm(Harm::Node(owner));
     cluster.pause(owner);
     let is_back = cluster.until(secs(25), async || cluster.serves(1 - owner, 0).await).await;
+    // A node that is new in the calm would wait for that clock. `tests/clocks.rs` has that bug, with the clock left slow.
+    cluster.bucket.set_clock(0, 100);
     is_back.then_some(()).ok_or_else(|| Halt::Wrong("its database was out for 25 s".into()))
 }

@@ -81,13 +81,12 @@ fn a_role_that_may_not_replicate_gains_nothing_by_debeziums_name() {
 }
 
 /// Each of two transactions misses the other's write, so at most one may commit.
-#[test]
-fn a_closing_watermark_is_serializable_if_its_transaction_asks_to_be() {
+fn close_a_window_beside_a_rival(begin: &str) {
     on_one_node(100 * SECOND, async |cluster| {
         let mut client = cluster.log_in_to(0, "shop").await.unwrap();
         let signal = |edge| format!("INSERT INTO signals VALUES ('7-{edge}', 'snapshot-window-{edge}')");
         let table = "CREATE TABLE signals (id text, kind text)";
-        let read = "BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE balance";
+        let read = &format!("{begin}; TABLE balance");
         for sql in [table, NAME, "BEGIN", &signal("open"), "COMMIT", read] {
             client.query(sql).await.unwrap();
         }
@@ -95,6 +94,17 @@ fn a_closing_watermark_is_serializable_if_its_transaction_asks_to_be() {
         client.query(&signal("close")).await.unwrap();
         assert!(client.query("COMMIT").await.is_err(), "no serial order has both");
     });
+}
+
+#[test]
+fn a_closing_watermark_is_serializable_if_its_transaction_asks_to_be() {
+    close_a_window_beside_a_rival("BEGIN ISOLATION LEVEL SERIALIZABLE");
+}
+
+#[test]
+#[should_panic(expected = "no serial order has both")]
+fn known_bug_debeziums_closing_watermark_is_not_serializable() {
+    close_a_window_beside_a_rival("BEGIN");
 }
 
 #[test]
@@ -227,6 +237,6 @@ fn debezium_may_finish_its_chunk_while_its_node_stops() {
 
 #[test]
 #[should_panic(expected = "the chunk is lost")]
-fn debeziums_chunk_fails_with_its_connection_as_on_postgres() {
+fn known_bug_debeziums_chunk_fails_with_its_connection() {
     read_a_chunk_at_a_stopping_node(true);
 }
