@@ -334,6 +334,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [A node that woke after it was replaced ran abandoned writes](bug-a-woken-node-ran-abandoned-writes.md) | fixed |
 | failover | [A young node thought that its clock raced, and was slow to complain](bug-a-young-node-thought-its-clock-raced.md) | fixed |
 | failover | [An idle observer excused a peer's slow links](bug-an-idle-observer-excused-slow-links.md) | fixed |
+| failover | [A node that could not be seen was taken for fenced](bug-an-unseen-node-was-taken-for-fenced.md) | fixed |
 | failover | [An owner whose creates all got 409 kept its databases](bug-conflicts-keep-a-stuck-owner.md) | fixed |
 | failover | [A cordoned owner hung in a handover, and was never replaced](bug-cordoned-owner-is-never-replaced.md) | fixed |
 | failover | [On a bucket that fails some requests, a stuck node kept its lease](bug-errors-kept-a-judge-from-its-verdict.md) | fixed |
@@ -356,6 +357,8 @@ Entries keep the words of their day. The code has since taken the ones that data
 | bucket | [On a narrow link, a load outran its segments and snapshots](bug-a-load-outran-its-segments-and-snapshots.md) | fixed |
 | bucket | [A lost listing was waited for as if it were slow](bug-a-lost-listing-was-waited-for.md) | fixed |
 | bucket | [A lost upload was not repeated for 19 s, though the link had become wide again](bug-a-lost-upload-waited-on-a-wide-link.md) | fixed |
+| bucket | [One refusal with a proxy's wrong date locked a node out](bug-a-proxys-date-locked-a-node-out.md) | fixed |
+| bucket | [A proxy's page passed for "stored", and another for "no fence"](bug-a-proxys-page-passed-for-the-buckets-answer.md) | fixed |
 | bucket | [A racing clock floods a scarce bucket](bug-a-racing-clock-floods-a-scarce-bucket.md) | fixed |
 | bucket | [An old sounding of the link holds back a lost upload](bug-an-old-sounding-holds-back-a-lost-upload.md) | fixed |
 | bucket | [A bucket without order was accepted, and a wrong setting was called unreachable](bug-an-unsound-bucket-was-accepted.md) | fixed |
@@ -405,6 +408,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [A longer retention brought back moments that had been refused](bug-a-longer-retention-brought-back-erased-rows.md) | fixed |
 | history | [Dropping a damaged template destroyed its sound copies](bug-a-lost-manifest-unpins-its-pages.md) | fixed |
 | history | [A lost slot served a consumer that was ahead of it](bug-a-lost-slot-served-again.md) | fixed |
+| history | [`SELECT now()` after a driver's BEGIN lacked an acknowledged commit](bug-a-moment-after-begin-lacked-a-commit.md) | fixed |
 | history | [A poll in a WITH query that was read twice was refused](bug-a-poll-in-a-with-was-refused.md) | fixed |
 | history | [A poll was stopped by rows that it did not want](bug-a-poll-was-stopped-by-rows-that-it-did-not-want.md) | fixed |
 | history | [A polled slot passed changes that nobody got](bug-a-polled-slot-passed-changes-that-nobody-got.md) | fixed |
@@ -540,6 +544,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A session could not name its own temporary schema, and tripped over those of others](bug-own-temporary-schema-was-a-database.md) | fixed |
 | sql | [Three functions heeded case on citext](bug-patterns-on-citext-heeded-case.md) | fixed |
 | sql | [`pg_dump` failed if a table's name began with a letter beyond ASCII](bug-pg-dump-failed-on-a-name-beyond-ascii.md) | fixed |
+| sql | [Releasing a key deleted the rows that referred to it](bug-releasing-a-key-deleted-rows.md) | fixed |
 | sql | [Results were described wrongly, and the catalogs gave small wrong answers](bug-results-were-described-wrongly.md) | fixed |
 | sql | [`-3 ^ -2 ^ 3` was grouped from the right](bug-signs-in-a-chain-of-powers.md) | fixed |
 | sql | [Small wrong answers in grouping, defaults, domains and checks](bug-small-wrong-answers-in-queries-and-writes.md) | fixed |
@@ -623,6 +628,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [The end of a session dropped a lasting schema](bug-session-drops-another-schema.md) | fixed |
 | sessions | [SKIP LOCKED gave two workers the same job](bug-skip-locked-gave-two-workers-one-job.md) | fixed |
 | sessions | [A COPY, a slow write and a key to a partition passed locks](bug-slow-writes-passed-locks.md) | fixed |
+| sessions | [The manual's retry loop paid twice](bug-the-manuals-loop-paid-twice.md) | fixed |
 | sessions | [A read outlasted its timeout while the bucket was silent](bug-timeout-waited-for-the-bucket.md) | fixed |
 | sessions | [UNLISTEN lost a session's own notifications](bug-unlisten-lost-a-sessions-own-notifications.md) | fixed |
 | sessions | [One merchant's unread feeds filled a node's memory](bug-unread-feeds-filled-a-nodes-memory.md) | fixed |
@@ -711,6 +717,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [`migrate` exited with 0 although a database lacked a file](bug-migrate-misses-a-replaced-database.md) | fixed |
 | operations | [`migrate` ran the Down half of a file](bug-migrate-ran-the-down-half.md) | fixed |
 | operations | [`migrate` refused a folder that 0.1.0 had applied](bug-migrate-refused-an-applied-folder.md) | fixed |
+| operations | [Narrow keys hid that a backup's target was its source's bucket](bug-narrow-keys-hid-that-a-backup-was-in-its-source.md) | fixed |
 | operations | [Nodes of 0.1.0 and later ones stopped each other](bug-nodes-of-two-builds-stopped-each-other.md) | fixed |
 | operations | [`migrate` and `query` did not wait for a cluster that was away when they started](bug-patience-began-after-the-first-login.md) | fixed |
 | operations | [`query` read another table than the statement meant in its database](bug-query-reads-another-table.md) | fixed |
@@ -727,6 +734,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | speed | [A node with more than two threads left a request unanswered for 30 s or more](bug-standby-strands-a-request.md) | fixed |
 | testing | [The storms' limit fell from 30 s to 20 when one of two faults ended](bug-a-fault-that-ended-shortened-the-limit.md) | fixed |
 | testing | [The check of memory measured whatever had a killed node's process id](bug-a-killed-nodes-number-was-measured.md) | fixed |
+| testing | [A late copy of a PUT failed the test of the bucket's contract](bug-a-late-put-failed-the-contracts-test.md) | fixed |
 | testing | [A storm made a split that it did not declare](bug-a-storm-made-a-split-that-it-did-not-declare.md) | fixed |
 | testing | [A storm split the cluster without telling its checker](bug-a-storm-split-the-cluster-without-saying-so.md) | fixed |
 | testing | [A story took the wait behind a rerun for a lock that a panic had kept](bug-a-story-timed-writes-behind-a-rerun.md) | fixed |

@@ -51,7 +51,7 @@ The protocol is unchanged, so there is no model. `storm_of_references` has merch
 | The feed | Both are tables like any other, and `FOR ALL TABLES` has them |
 | Memory | The keys are arguments of steps, and count as such |
 | Failover | As for any open transaction |
-| A rolling upgrade | Refused as before, until format 14 is active |
+| A rolling upgrade | Refused as before, until format 15 is active |
 
 ## What is left
 

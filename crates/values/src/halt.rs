@@ -37,7 +37,7 @@ bitflags::bitflags! {
         const TEMPORARY = 16;
         /// That the audit log hear of a definition in its stored code.
         const AUDIT = 32;
-        /// That the session fetch keys from other databases before COMMIT. From format 14.
+        /// That the session fetch keys from other databases before COMMIT. From format 15.
         const KEYS = 64;
         /// That the session look its tables up, since they are not where or what it took them to be.
         const LOOK_UP = 128;

@@ -125,13 +125,18 @@ async fn value(wire: &mut Wire, sql: &str) -> Result<String> {
         .unwrap_or_default())
 }
 
+/// Those of `users`, each with its schema.
+async fn register_and_stand_in(wire: &mut Wire) -> Result<(String, String)> {
+    let register = "SELECT relname FROM postgres.pg_catalog.pg_class WHERE relname LIKE 'bucketbound%' AND relkind = 'r'";
+    let register = value(wire, register).await?;
+    let stand_in = format!("{}_postgres.users", register.trim_start_matches("bucketbound_"));
+    Ok((format!("public.{register}"), stand_in))
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_key_that_has_been_used_stays_until_every_database_has_released_it() -> Result<()> {
     let (_servers, mut one, _) = begin().await?;
-    let register = "SELECT relname FROM postgres.pg_catalog.pg_class WHERE relname LIKE 'bucketbound%' AND relkind = 'r'";
-    let register = value(&mut one, register).await?;
-    let stand_in = format!("{}_postgres.users", register.trim_start_matches("bucketbound_"));
-    let register = format!("public.{register}");
+    let (register, stand_in) = register_and_stand_in(&mut one).await?;
     let steps = [
         ("INSERT INTO t VALUES (1, 1)", ""),
         ("DELETE FROM users WHERE id = 1", REFUSED),
@@ -187,6 +192,31 @@ async fn a_key_that_has_been_used_stays_until_every_database_has_released_it() -
         ("INSERT INTO t VALUES (5, 5)", "42P01"),
     ];
     check(&mut one, &steps).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn releasing_a_key_that_is_in_use_changes_no_row_whatever_its_action() -> Result<()> {
+    let (_servers, mut one, _) = begin().await?;
+    let stand_in = format!("m1.{}", register_and_stand_in(&mut one).await?.1);
+    for action in ["CASCADE", "SET NULL", "SET DEFAULT"] {
+        let key =
+            format!("REFERENCES users ON DELETE {action} ON UPDATE {action} DEFERRABLE INITIALLY DEFERRED");
+        let steps = [
+            (&*format!("CREATE TABLE bills (author int {key}); INSERT INTO bills VALUES (7)"), ""),
+            (&format!("DELETE FROM {stand_in}"), "23503"),
+            (&format!("UPDATE {stand_in} SET id = 8"), "23503"),
+            ("DROP TABLE bills", ""),
+        ];
+        check(&mut one, &steps).await?;
+    }
+    Ok(())
+}
+
+/// No earlier statement of its session has needed a key.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_that_reads_another_database_gets_its_key() -> Result<()> {
+    let (_servers, _, mut other) = begin().await?;
+    check(&mut other, &[("INSERT INTO t (author) SELECT id FROM users WHERE name = 'u1'", "")]).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,7 +1,7 @@
 //! Buckets that earlier builds wrote open whole, with their history and roles.
 //!
-//! `make_sample` says what a sample holds. Formats 9 to 13 were made by the commits a89d946d, 6d2203e4, 83518944,
-//! a3d88760 and db2d051f. Before a released format is replaced, add its sample, made by the last build that writes it.
+//! `make_sample` says what a sample holds. Formats 9 to 14 were made by the commits a89d946d, 6d2203e4, 83518944,
+//! a3d88760, db2d051f and e8630075. Before a released format is replaced, add its sample, made by the last build that writes it.
 
 #[path = "../common/mod.rs"]
 mod common;
@@ -308,4 +308,4 @@ macro_rules! samples {
     )*};
 }
 
-samples!(format_9: 9, format_10: 10, format_11: 11, format_12: 12, format_13: 13);
+samples!(format_9: 9, format_10: 10, format_11: 11, format_12: 12, format_13: 13, format_14: 14);

@@ -88,7 +88,9 @@ impl<B: Backend> Session<'_, B> {
 
     pub(super) fn may_be_asked(&self, reached: Reached) -> Wants {
         let is_own = reached == Reached::ByConnection;
-        if is_own { Wants::OF_OWN_DATABASE } else { Wants::OF_STRANGERS }
+        let mut wants = if is_own { Wants::OF_OWN_DATABASE } else { Wants::OF_STRANGERS };
+        wants.set(Wants::KEYS, sql::across::keys_may_cross());
+        wants
     }
 
     /// Says who sends a statement, if it is likely to ask. A plain request does without, since it can always run again.

@@ -122,7 +122,7 @@ impl<B: Backend> Session<'_, B> {
         let is_usual = *self.own == *ALWAYS_THERE
             && self.settings.current.entries().eq(["$user", PUBLIC])
             && self.settings.current.as_of.is_some()
-            && !sql::format13::is_active();
+            && pages::active_format() >= 15;
         let query = match &scanned[..] {
             [Scanned::Query(query)] if is_usual && reads_only_tables(query) => query,
             _ => {

@@ -674,7 +674,6 @@ impl<'a, B: Backend> Session<'a, B> {
         statement.sender.may_be_asked = self.may_be_asked(statement.naming.reached);
         statement.sender.may_be_asked.set(sql::asking::Wants::LOOK_UP, query.may_spread());
         statement.sender.sends_views = !sql::format13::is_active();
-        statement.sender.may_be_asked.set(sql::asking::Wants::KEYS, statement.sender.sends_views);
         statement
     }
 

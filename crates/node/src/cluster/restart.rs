@@ -157,7 +157,7 @@ impl Restart {
     async fn await_every_node(&self) {
         self.until_reopened().await;
         let mut asked = Set::from_iter([self.me]);
-        while bucket::format::active() >= 14 {
+        while bucket::format::active() >= 15 {
             let roster = self.members.roster();
             let peers = Vec::from_iter(roster.live.keys().copied().filter(|&node| asked.insert(node)));
             if peers.is_empty() {

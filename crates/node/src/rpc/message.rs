@@ -354,7 +354,7 @@ pub enum Request {
     Recall(ShardId),
     /// From format 14.
     Order(Ordering),
-    /// Reply once most of your share of the databases is open, if every node has just restarted. From format 14.
+    /// Reply once most of your share of the databases is open, if every node has just restarted. From format 15.
     Reopened,
     /// As `Ship`, for some of the groups. From format 15.
     ShipSlice(Timestamp, Duration, Slice),

@@ -33,7 +33,12 @@ const MOST_NAME_BYTES: usize = 63;
 
 const TEMPLATE: &str = "-- keys";
 
-/// What a session has a database do. None depends on the rights of its role. From format 14.
+/// Whether every owner understands [`KeyWork`].
+pub fn keys_may_cross() -> bool {
+    pages::active_format() >= 15
+}
+
+/// What a session has a database do. None depends on the rights of its role. From format 15.
 #[derive(Serialize, Deserialize)]
 pub enum KeyWork {
     /// Gives the [`Referenced`] for a column, or for the primary key. The token is for a register that is new.

@@ -52,7 +52,7 @@ impl Query {
         self.may_change_schema
             && words().take(3).any(|word| word.eq_ignore_ascii_case("table"))
             && words().any(|word| word.eq_ignore_ascii_case("references"))
-            && !crate::format13::is_active()
+            && super::keys_may_cross()
     }
 }
 

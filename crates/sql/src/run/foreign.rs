@@ -331,6 +331,8 @@ impl Changer<'_> {
         } else {
             (key.on_delete, &referrer.on_delete)
         };
+        // The action was declared for the row in the other database, which is still there when a stand-in releases its key.
+        let action = if self.has_stand_in(key) { Action::Restrict } else { action };
         if action == Action::Nothing {
             self.note_pending(key, Mark::Parent)?;
         }
@@ -405,7 +407,7 @@ impl Changer<'_> {
         // Only NO ACTION can be deferred.
         if action != Action::Restrict
             && (runner.exists(&link.parent_exists, &row)?
-                || (action == Action::Nothing && !self.has_stand_in(key) && self.defer(key, &row)?))
+                || (action == Action::Nothing && self.defer(key, &row)?))
         {
             return Ok(());
         }
