@@ -11,10 +11,10 @@ if sys.argv[1] == "psycopg2":
 
 DATABASES = {"default": {"ENGINE": "django.db.backends.postgresql", "NAME": os.environ["PGDATABASE"]}}
 manual = {"DATABASES": DATABASES}
-exec(os.environ["SETTINGS"], manual)
+exec(os.environ["SETTINGS"], manual)  # noqa: S102
 settings.configure(DATABASES=DATABASES)
 django.setup()
-exec(os.environ["LOOP"], manual)
+exec(os.environ["LOOP"], manual)  # noqa: S102
 connection, transaction = manual["connection"], manual["transaction"]
 assert connection.Database.__name__ == sys.argv[1]
 

@@ -7,7 +7,7 @@ import sys
 from sqlalchemy import event, exc, text
 
 manual = {"URL": f"postgresql+{sys.argv[1]}://"}
-exec(os.environ["LOOP"], manual)
+exec(os.environ["LOOP"], manual)  # noqa: S102
 
 
 class Short(Exception):
