@@ -245,7 +245,7 @@ impl Incarnation {
             heir: Heir::new(cx, &router, &recovery, &shards),
             standbys: Standbys::new(cx, &peers, &shards),
             feeder: Feeder::new(cx, &health, &prover, &shards, &past),
-            scanner: Scanner::new(cx, &health, &prover, &shards, &past),
+            scanner: Scanner::new(cx, &health, &prover, &runner, &shards, &past),
             capture: Capture::new(cx, &shards),
             restart: Restart::new(cx, &peers, &router, &recovery),
             follower: Follower::new(cx, &router),

@@ -207,3 +207,28 @@ async fn only_who_may_read_all_merchants_sees_a_fleet_table() -> Result<()> {
     ];
     check(&mut pool, &steps).await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_policy_binds_an_open_transaction_that_reads_a_fleet_table() -> Result<()> {
+    let servers = Servers::start().await?;
+    let (mut pool, mut analyst) = (servers.pool(0).await?.ours, servers.pool(1).await?.ours);
+    check(&mut pool, &SET_UP.map(|sql| (sql, ""))).await?;
+    pool.run("CREATE ROLE analyst; GRANT SELECT ON ALL DATABASES TO analyst").await?;
+    analyst.run("SET ROLE analyst").await?;
+    let sum = "SELECT sum(a) FROM bi.t";
+    for (change, before, after) in [
+        (
+            "UPDATE m2.t SET a = a; CREATE TABLE m2.other (a int); ALTER TABLE m2.other ENABLE ROW LEVEL SECURITY",
+            "3",
+            "3",
+        ),
+        ("ALTER TABLE m2.t ENABLE ROW LEVEL SECURITY; CREATE POLICY open ON m2.t USING (true)", "3", "40001"),
+        ("ALTER POLICY open ON m2.t USING (a < 2)", "3", "40001"),
+        ("ALTER TABLE m2.t DISABLE ROW LEVEL SECURITY", "1", "1"),
+    ] {
+        check(&mut analyst, &[("BEGIN", ""), (sum, before)]).await?;
+        pool.run(change).await?;
+        check(&mut analyst, &[(sum, after), ("ROLLBACK", "")]).await?;
+    }
+    Ok(())
+}

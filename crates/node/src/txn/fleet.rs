@@ -22,11 +22,16 @@ use futures::{
 use host::Host;
 use pages::{Head, Held, Image, OnMiss, PageError};
 use protocol::{GroupId, Log, ShardId, Ticket, Timestamp, keys};
-use sql::{ALWAYS_THERE, Engine, Reservation, RunOptions, Stop, across::brings_too_much};
+use sql::{
+    ALWAYS_THERE, Engine, Privileges, Reservation, RightsChange, RunOptions, Stop, across::brings_too_much,
+};
 use tokio::sync::{Mutex, Semaphore};
 use values::SqlError;
 
-use super::past::{Past, Recalled};
+use super::{
+    past::{Past, Recalled},
+    rights::Reader,
+};
 use crate::{
     health::Health,
     proof::Prover,
@@ -36,7 +41,12 @@ use crate::{
         place::LOCK_PATIENCE,
         refusal::{Cause, Refusal},
     },
-    shard::{open::Shards, storage::Snapshotted},
+    shard::{
+        open::Shards,
+        run::{Effort, Runner},
+        state::Shard,
+        storage::Snapshotted,
+    },
     shared::{Context, Shared},
 };
 
@@ -77,6 +87,7 @@ struct Source {
     is_private: bool,
     held: Held,
     has_lost_before: bool,
+    rights_change: Option<Arc<RightsChange>>,
 }
 
 pub struct Scanner {
@@ -86,6 +97,7 @@ pub struct Scanner {
     log: Arc<Log>,
     health: Arc<Health>,
     prover: Arc<Prover>,
+    runner: Arc<Runner>,
     shards: Arc<Shards>,
     past: Arc<Past>,
     images: Semaphore,
@@ -163,6 +175,7 @@ impl Scanner {
         cx: &Context,
         health: &Arc<Health>,
         prover: &Arc<Prover>,
+        runner: &Arc<Runner>,
         shards: &Arc<Shards>,
         past: &Arc<Past>,
     ) -> Self {
@@ -173,6 +186,7 @@ impl Scanner {
             log: cx.log.clone(),
             health: health.clone(),
             prover: prover.clone(),
+            runner: runner.clone(),
             shards: shards.clone(),
             past: past.clone(),
             images: Semaphore::new(IMAGES_AT_ONCE),
@@ -266,6 +280,7 @@ impl Scanner {
                 is_private: true,
                 held: Held::default(),
                 has_lost_before: false,
+                rights_change: None,
             });
         }
         self.recall(id, scan, None, false).await
@@ -286,16 +301,44 @@ impl Scanner {
                     Box::pin(self.past.judge_loss(&shard, scan.moment, error, &mut has_lost_before)).await?;
                 }
                 match self.past.glance(&shard, scan.moment, &scan.tenant()).await? {
-                    Ok(recalled) => return Ok(recalled),
+                    Ok(recalled) => {
+                        let change = self.rights_change(&shard, &recalled.image, scan).await?;
+                        return Ok((recalled, change));
+                    }
                     Err(error) => lost = Some(error),
                 }
             }
         };
-        let recalled = match recall.await {
-            Err(Refusal::NoSuchShard(_)) => Arc::new(Recalled::from(Image::empty())),
+        let (recalled, rights_change) = match recall.await {
+            Err(Refusal::NoSuchShard(_)) => (Arc::new(Recalled::from(Image::empty())), None),
             recalled => recalled.map_err(|refusal| naming(&id, refusal))?,
         };
-        Ok(Source { id, recalled, is_private: false, held: Held::default(), has_lost_before })
+        Ok(Source { id, recalled, is_private: false, held: Held::default(), has_lost_before, rights_change })
+    }
+
+    /// An open transaction keeps its moment, but a policy binds it once that has committed. The platform could lift any policy,
+    /// and reads the past under those of its time.
+    async fn rights_change(
+        &self,
+        shard: &Shard,
+        image: &Image,
+        scan: &Scan,
+    ) -> Result<Option<Arc<RightsChange>>, Refusal> {
+        let part = &scan.gather.part;
+        let is_bound = part.role.as_ref().is_some_and(|it| !it.is_superuser && !it.bypasses_row_security);
+        if !is_bound || part.privileges.contains(Privileges::CREATE) {
+            return Ok(None);
+        }
+        let present = shard.state.lock().history.newest_durable();
+        if present.stamp <= scan.moment {
+            return Ok(None);
+        }
+        let reader = Reader {
+            terms: &scan.terms,
+            statements: std::slice::from_ref(part),
+            effort: Effort::on_the_past(),
+        };
+        Box::pin(reader.change(&self.runner, &self.prover, shard, image, &present)).await
     }
 
     /// They share a thread. Those that miss a page are read again once all have fetched theirs.
@@ -307,13 +350,22 @@ impl Scanner {
             }
             let waits = misses >= MOST_MISSES && self.shared.config.tuning.threads_may_block;
             let on_miss = if waits { OnMiss::Wait } else { OnMiss::Stop };
-            let images = Vec::from_iter(sources.iter().map(|it| (it.id.clone(), it.recalled.clone())));
+            let images = Vec::from_iter(
+                sources.iter().map(|it| (it.id.clone(), it.recalled.clone(), it.rights_change.clone())),
+            );
             let read_all = move |scan: &Scan, engine: &Engine, options: RunOptions| {
                 let (mut results, mut bytes) = (Vec::new(), 0);
                 // The others wait for the next turn.
-                for (id, recalled) in &images {
+                for (id, recalled, rights_change) in &images {
                     let (cancel, locking) = (options.cancel.clone(), Default::default());
-                    let options = RunOptions { database: &id.0, on_miss, cancel, locking, ..options };
+                    let options = RunOptions {
+                        database: &id.0,
+                        on_miss,
+                        cancel,
+                        locking,
+                        rights_change: rights_change.as_ref(),
+                        ..options
+                    };
                     match results.push_mut(scan.gather.read(engine, &recalled.image, &options)) {
                         Err(Stop::Canceled) => return Err(Stop::Canceled),
                         Ok(rows) => bytes += rows.len(),

@@ -26,6 +26,7 @@ pub mod parking;
 pub mod participant;
 pub mod past;
 pub mod repin;
+mod rights;
 pub mod sequences;
 pub mod sequencing;
 mod voter;
