@@ -43,6 +43,7 @@ pub enum Visit {
     /// Reads the ledger and the schema.
     Inspect,
     AcceptChanged,
+    TakeOver,
     Migrate,
 }
 
@@ -125,6 +126,7 @@ impl Fleet {
         let label = match visit {
             Visit::Survey | Visit::Inspect => "Checking",
             Visit::AcceptChanged => "Accepting changes",
+            Visit::TakeOver => "Taking ledgers over",
             Visit::Migrate => "Migrating",
         };
         let bar = progress::bar(label, "pos", names.len() as u64);
@@ -175,6 +177,10 @@ impl Fleet {
                 }
                 Ok(())
             }
+            Visit::TakeOver => {
+                ledger::take_over(own, &self.files).await?;
+                self.read(own, name).await.map(drop)
+            }
             Visit::Migrate => self.migrate(own, name).await,
         }
     }
@@ -200,7 +206,8 @@ impl Fleet {
                 break;
             }
         }
-        if let Standing { applied, trouble: None, recorded_schema: None } = self.standing(name)
+        if let Standing { applied, trouble: None, recorded_schema: None, is_anothers: false } =
+            self.standing(name)
             && applied == self.files.len()
         {
             match schema::record(session, &self.files[applied - 1]).await {
@@ -232,7 +239,8 @@ impl Fleet {
         let error = match outcome {
             Ok(()) => {
                 self.update(name, |it| {
-                    it.standing = Standing { applied: next + 1, trouble: None, recorded_schema }
+                    it.standing =
+                        Standing { applied: next + 1, trouble: None, recorded_schema, is_anothers: false }
                 });
                 return Ok(true);
             }

@@ -5,8 +5,9 @@
 //! attempts at one file, by any number of runs, only one can commit. That makes every query here safe to
 //! send again after an unknown outcome. After an error, the ledger says whether it was the file's fault.
 //!
-//! No grant on a database lets a role change this table, and each file's transaction takes it over. But a merchant may have
-//! made it, so what we read from it is bounded, and is trusted for that database alone.
+//! No grant on a database lets a role change this table. But a merchant may have made it, and may have taken lines out. So no
+//! file is applied by a ledger that is another role's, or that has anything attached. Such a role's ledger is
+//! [taken over](take_over) only while it lacks no file. What we read from one is bounded, and counts for that database alone.
 
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use tokio_postgres::error::SqlState;
@@ -18,6 +19,9 @@ pub const TABLE: &str = "public.bucketbound_migrations";
 /// A line without `applied_at` is an attempt that failed. `schema_hash` is explained in `schema`.
 const COLUMNS: &str = "version bigint PRIMARY KEY, name text NOT NULL, checksum text NOT NULL, \
                        applied_at timestamptz, error text, schema_hash text";
+/// Of a row of `pg_class`. Whatever else a relation has could hide or drop a line. Foreign keys count as triggers.
+const IS_PLAIN: &str = "relkind = 'r' AND NOT (relhastriggers OR relrowsecurity OR relispartition)";
+const IS_OURS: &str = "pg_get_userbyid(relowner) IN ('postgres', current_user)";
 const WAIT_FOR_OTHER_RUN: &str = "10min";
 
 /// Where a database stands.
@@ -28,6 +32,8 @@ pub struct Standing {
     pub trouble: Option<Trouble>,
     /// The hash of the schema that the last of those left.
     pub recorded_schema: Option<String>,
+    /// Its ledger is another role's.
+    pub is_anothers: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -54,8 +60,9 @@ impl Standing {
     }
 
     /// From the answer to [`select`].
-    pub fn of(lines: &[Row], files: &[File]) -> Self {
-        let mut standing = Self::default();
+    pub fn of(rows: &[Row], files: &[File]) -> Self {
+        let Some((owner, lines)) = rows.split_first() else { return Self::default() };
+        let mut standing = Self { is_anothers: owner.text(1) != "t", ..Self::default() };
         // We make the table together with its first line.
         if lines.is_empty() {
             let how = "its ledger has been emptied. If it has had no file, drop bucketbound_migrations";
@@ -86,29 +93,72 @@ impl Standing {
             }
             standing.recorded_schema = Some(schema).filter(|hash| !hash.is_empty());
         }
+        if standing.is_anothers && standing.can_advance(files) {
+            standing.trouble = Some(Trouble::Diverged(format!(
+                "its ledger belongs to {}, which may have taken lines out. If it lists every file that the database \
+                 has had, run ALTER TABLE {TABLE} OWNER TO postgres there",
+                owner.text(0)
+            )));
+        }
         standing
+    }
+
+    /// From the error of [`select`], if that says anything of the ledger.
+    pub fn of_error(error: Error) -> Result<Self, Error> {
+        if error.is(&SqlState::UNDEFINED_TABLE) || error.is(&SqlState::INVALID_SCHEMA_NAME) {
+            Ok(Self::default())
+        } else if error.is(&SqlState::DIVISION_BY_ZERO) {
+            let how = "its ledger is no plain table. Drop its triggers, foreign keys and row security, detach it if it is a \
+                       partition, and see that it lists every file that the database has had";
+            Ok(Self { trouble: Some(Trouble::Diverged(how.into())), ..Self::default() })
+        } else {
+            Err(error)
+        }
+    }
+
+    pub fn can_be_taken_over(&self, files: &[File]) -> bool {
+        self.is_anothers && self.trouble.is_none() && self.applied == files.len()
     }
 }
 
-/// It can be sent on a connection to any database. One line more than there are files shows that there are too many.
+/// Fails unless this holds of the ledger's row in `pg_class`.
+fn guard(condition: &str) -> String {
+    format!("SELECT 1 / ({condition})::int FROM pg_catalog.pg_class WHERE oid = '{TABLE}'::regclass")
+}
+
+/// Gives the ledger's owner, and then its lines. It can be sent on a connection to any database. One line more than there are
+/// files shows that there are too many. Only a plain table is read, since a view or a policy could run a merchant's code.
 pub fn select(database: &str, files: &[File]) -> String {
+    let table = format!("{}.{TABLE}", escape_identifier(database));
     format!(
-        "SELECT version::bigint, left(name, 255), left(checksum, 65), applied_at IS NOT NULL, left(error, 1000), \
-         left(schema_hash, 64) FROM {}.{TABLE} ORDER BY applied_at IS NULL, 1 LIMIT {}",
-        escape_identifier(database),
+        "SELECT pg_get_userbyid(relowner), {IS_OURS}, 1 / ({IS_PLAIN})::int FROM pg_catalog.pg_class WHERE oid = {}::regclass; \
+         SELECT version::bigint, left(name, 255), left(checksum, 65), applied_at IS NOT NULL, left(error, 1000), \
+         left(schema_hash, 64) FROM {table} ORDER BY applied_at IS NULL, 1 LIMIT {}",
+        escape_literal(&table),
         files.len() + 1
     )
 }
 
-pub fn is_absent(error: &Error) -> bool {
-    error.is(&SqlState::UNDEFINED_TABLE) || error.is(&SqlState::INVALID_SCHEMA_NAME)
+pub async fn read(session: &mut Session<'_>, database: &str, files: &[File]) -> Result<Standing, Error> {
+    session
+        .query(&select(database, files))
+        .await
+        .map_or_else(Standing::of_error, |rows| Ok(Standing::of(&rows, files)))
 }
 
-pub async fn read(session: &mut Session<'_>, database: &str, files: &[File]) -> Result<Standing, Error> {
-    match session.query(&select(database, files)).await {
-        Err(error) if is_absent(&error) => Ok(Standing::default()),
-        lines => Ok(Standing::of(&lines?, files)),
-    }
+/// Makes the ledger afresh from its lines, if it still has every file. So nothing is left that its maker has put on it.
+pub async fn take_over(session: &mut Session<'_>, files: &[File]) -> Result<(), Error> {
+    let all = Vec::from_iter(files.iter().map(|file| file.version.to_string())).join(",");
+    let remake = format!(
+        "{}; CREATE TABLE {TABLE}_taken ({COLUMNS});
+         INSERT INTO {TABLE}_taken SELECT version, name, checksum, applied_at, error, schema_hash FROM {TABLE};
+         SELECT 1 / (coalesce(string_agg(version::text, ',' ORDER BY version), '') = '{all}')::int
+             FROM {TABLE}_taken WHERE applied_at IS NOT NULL;
+         DROP TABLE {TABLE}; {} INSERT INTO {TABLE} SELECT * FROM {TABLE}_taken; DROP TABLE {TABLE}_taken",
+        guard(IS_PLAIN),
+        create()
+    );
+    session.query(&remake).await.map(drop)
 }
 
 /// Applies the file that has so many before it. The transaction is sent whole, so it never conflicts with
@@ -122,10 +172,11 @@ pub async fn apply(
     let schema_hash = schema_hash.map_or("NULL".into(), escape_literal);
     let create = if before == 0 { create() } else { String::new() };
     let claim = format!(
-        "{create} ALTER TABLE {TABLE} OWNER TO CURRENT_USER;
+        "{create} {};
          SELECT 1 / (count(applied_at) = {before})::int FROM {TABLE};
          DELETE FROM {TABLE} WHERE applied_at IS NULL;
          INSERT INTO {TABLE} (version, name, checksum, applied_at, schema_hash) VALUES ({}, now(), {schema_hash})",
+        guard(&format!("{IS_PLAIN} AND {IS_OURS}")),
         identity(file)
     );
     run_claimed(session, &claim, file).await

@@ -104,6 +104,9 @@ async fn work(args: &Args, fleet: &Arc<Fleet>, planned: &mut Vec<String>) -> Res
             fleet.visit(Visit::AcceptChanged, fleet.among(&names, |it| it.changed_file().is_some())).await;
         }
         fleet.check_unchanged()?;
+        if !args.dry_run {
+            fleet.visit(Visit::TakeOver, fleet.among(&names, |it| it.can_be_taken_over(&fleet.files))).await;
+        }
         let mut behind = fleet.among(&names, |it| it.can_advance(&fleet.files));
         let lacking = fleet.lacking(&behind)?;
         if round == 1 {

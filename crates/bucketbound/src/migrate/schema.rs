@@ -21,12 +21,12 @@ use crate::client::{Error, Session};
 
 /// With an empty path, names are spelled in full whatever the database's settings.
 const SETTINGS: &str = "SET LOCAL search_path = ''; SET LOCAL TimeZone = 'UTC'";
-/// A database's own objects have oids from 16384 up.
+/// How the names begin of what our own commands keep in a database. Those are no part of its schema.
+const OUR_TABLES: &str = "^bucketbound_(migrations|import)";
+/// What was left out of the hashes that earlier releases recorded.
+const ONLY_LEDGER: &str = "^bucketbound_migrations";
+/// Of the relations that [`lines`] picks. A database's own objects have oids from 16384 up.
 const LINES: &str = "
-    WITH relation AS (
-        SELECT c.oid, c.relkind, n.nspname || '.' || c.relname AS name
-        FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-        WHERE c.oid >= 16384 AND c.relpersistence <> 't' AND c.relname NOT LIKE 'bucketbound\\_migrations%')
     SELECT 'schema ' || nspname AS line FROM pg_namespace WHERE oid >= 16384 AND nspname NOT LIKE 'pg\\_%'
     UNION ALL SELECT CASE relkind WHEN 'i' THEN pg_get_indexdef(oid) WHEN 'S' THEN 'sequence ' || name
         WHEN 'r' THEN 'table ' || name WHEN 'c' THEN 'type ' || name
@@ -45,8 +45,20 @@ const LINES: &str = "
 const MOST_EXPLAINED: usize = 50;
 const MOST_DIFFERENCES: usize = 3;
 
-fn select_hash() -> String {
-    format!("SELECT md5(string_agg(line, chr(10) ORDER BY line)) FROM ({LINES}) lines")
+fn lines(left_out: &str) -> String {
+    format!(
+        "WITH relation AS (
+            SELECT c.oid, c.relkind, n.nspname || '.' || c.relname AS name
+            FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+            WHERE c.oid >= 16384 AND c.relpersistence <> 't' AND c.relname !~ '{left_out}') {LINES}"
+    )
+}
+
+fn select_hash(left_out: &str) -> String {
+    format!(
+        "SELECT coalesce(md5(string_agg(line, chr(10) ORDER BY line)), 'empty') FROM ({}) lines",
+        lines(left_out)
+    )
 }
 
 /// How often each hash has been recorded in this run.
@@ -73,10 +85,10 @@ impl Sample {
 /// Records the schema that `file` has left and gives its hash, unless the ledger has moved on or has a record already.
 pub async fn record(session: &mut Session<'_>, file: &File) -> Result<Option<String>, Error> {
     let update = format!(
-        "{SETTINGS}; UPDATE {TABLE} SET schema_hash = coalesce(({}), 'empty'), error = NULL
+        "{SETTINGS}; UPDATE {TABLE} SET schema_hash = ({}), error = NULL
          WHERE version = {} AND schema_hash IS NULL
          AND version = (SELECT max(version) FROM {TABLE} WHERE applied_at IS NOT NULL) RETURNING schema_hash",
-        select_hash(),
+        select_hash(OUR_TABLES),
         file.version
     );
     Ok(session.query(&update).await?.first().map(|row| row.text(0)))
@@ -88,15 +100,20 @@ pub async fn inspect(
     database: &str,
     files: &[File],
 ) -> Result<(Standing, Option<String>), Error> {
-    let (ledger, hash) = (ledger::select(database, files), select_hash());
-    match session.query(&format!("{SETTINGS}; {ledger}; SELECT coalesce(({hash}), 'empty')")).await {
-        Err(error) if ledger::is_absent(&error) => Ok(Default::default()),
-        rows => {
-            let mut rows = rows?;
-            let hash = rows.pop().map(|row| row.text(0));
-            Ok((Standing::of(&rows, files), hash))
+    let (ledger, hash) = (ledger::select(database, files), select_hash(OUR_TABLES));
+    let mut rows = match session.query(&format!("{SETTINGS}; {ledger}; {hash}")).await {
+        Err(error) => return Ok((Standing::of_error(error)?, None)),
+        Ok(rows) => rows,
+    };
+    let hash = rows.pop().map(|row| row.text(0));
+    let mut standing = Standing::of(&rows, files);
+    if standing.recorded_schema.is_some() && standing.recorded_schema != hash {
+        let earlier = session.query(&format!("{SETTINGS}; {}", select_hash(ONLY_LEDGER))).await?;
+        if standing.recorded_schema == earlier.first().map(|row| row.text(0)) {
+            standing.recorded_schema.clone_from(&hash);
         }
     }
+    Ok((standing, hash))
 }
 
 /// Marks the databases whose schema is not the expected one. All have been inspected.
@@ -146,7 +163,10 @@ fn drifted(databases: &BTreeMap<String, Database>) -> Vec<(String, Option<String
 }
 
 async fn differences(fleet: &Fleet, name: &str, model: &str) -> Result<String, Error> {
-    let select = format!("{SETTINGS}; SELECT left(line, 300) FROM ({LINES}) lines ORDER BY 1 LIMIT 50000");
+    let select = format!(
+        "{SETTINGS}; SELECT left(line, 300) FROM ({}) lines ORDER BY 1 LIMIT 50000",
+        lines(OUR_TABLES)
+    );
     let lines = async |database| {
         let rows = fleet.server.session(database).query(&select).await?;
         Ok::<_, Error>(BTreeSet::from_iter(rows.iter().map(|row| row.text(0))))

@@ -115,26 +115,94 @@ async fn a_changed_file_stops_the_run_until_it_is_accepted() -> Result<()> {
     Ok(())
 }
 
+/// Has a merchant make its ledger itself, as it does when it restores its own dump.
+async fn remake_ledger(fleet: &Fleet, name: &str) -> Result<()> {
+    let remake =
+        "CREATE TABLE #.lines AS TABLE #.bucketbound_migrations; DROP TABLE #.bucketbound_migrations";
+    fleet.sql(&remake.replace('#', name)).await?;
+    let restore =
+        "SET ROLE mill; CREATE TABLE #.bucketbound_migrations (LIKE #.lines, PRIMARY KEY (version));
+        INSERT INTO #.bucketbound_migrations SELECT * FROM #.lines; DROP TABLE #.lines;
+        ALTER TABLE #.bucketbound_migrations OWNER TO postgres";
+    fleet.sql(&restore.replace('#', name)).await.map(drop)
+}
+
 #[tokio::test]
 async fn a_merchant_cannot_have_a_file_applied_twice() -> Result<()> {
-    let fleet = Fleet::small(2).await?;
-    fleet.sql("CREATE ROLE mill; GRANT ALL ON DATABASE m01, m02 TO mill").await?;
-    // The second has made its ledger itself, by restoring a dump.
-    let ledger = "CREATE TABLE m02.bucketbound_migrations (version bigint PRIMARY KEY, name text, checksum text,
-        applied_at timestamptz, error text, schema_hash text); INSERT INTO m02.bucketbound_migrations VALUES (1, '', '')";
-    fleet.sql(&format!("SET ROLE mill; {ledger}")).await?;
+    let fleet = Fleet::small(3).await?;
+    fleet.sql("CREATE ROLE mill; GRANT ALL ON DATABASE m01, m02, m03 TO mill").await?;
     fleet.write("1_credit.sql", CREDIT);
     fleet.write("2_credit.sql", CREDIT);
     fleet.migrate("").await.exits(0);
-    for name in fleet.names() {
+    remake_ledger(&fleet, "m02").await?;
+    remake_ledger(&fleet, "m03").await?;
+    fleet.sql("SET ROLE mill; DELETE FROM m03.bucketbound_migrations WHERE version = 2").await?;
+    let disguise = "SET ROLE mill; SET search_path = m03; REASSIGN OWNED BY mill TO postgres";
+    assert!(format!("{:?}", fleet.sql(disguise).await).contains("permission denied to reassign"));
+    for flags in ["--status", "--dry-run", ""] {
+        let ended = fleet.migrate(flags).await.exits(1);
+        ended.says("its ledger belongs to mill").says("\n  m03\n").says("2 current");
+    }
+    // The second lacked no file, and so has been taken over.
+    for name in ["m01", "m02"] {
         for edit in ["DELETE FROM # WHERE version = 2", "DROP TABLE #"] {
             let edit = edit.replace('#', &format!("{name}.bucketbound_migrations"));
             let refusal = format!("{:?}", fleet.sql(&format!("SET ROLE mill; {edit}")).await);
             assert!(refusal.contains("permission denied for table"), "{edit} gave {refusal}");
         }
     }
+    assert_eq!(fleet.balances().await?, [2, 2, 2]);
+    let mend = "INSERT INTO m03.bucketbound_migrations SELECT version + 1, name, checksum, applied_at FROM m03.bucketbound_migrations;
+        ALTER TABLE m03.bucketbound_migrations OWNER TO postgres";
+    fleet.sql(mend).await?;
+    fleet.write("3_credit.sql", CREDIT);
     fleet.migrate("").await.exits(0);
-    assert_eq!(fleet.balances().await?, [2, 2]);
+    assert_eq!(fleet.balances().await?, [3, 3, 3]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_file_is_applied_by_a_ledger_that_could_lose_a_line() -> Result<()> {
+    let attachments = [
+        "CREATE FUNCTION swallow() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+         CREATE TRIGGER swallow BEFORE INSERT ON # FOR EACH ROW EXECUTE FUNCTION swallow()",
+        "CREATE TABLE kept AS SELECT 1::bigint AS id UNION SELECT 2; ALTER TABLE kept ADD PRIMARY KEY (id);
+         ALTER TABLE # ADD FOREIGN KEY (version) REFERENCES kept ON DELETE CASCADE",
+        "ALTER TABLE # ENABLE ROW LEVEL SECURITY",
+        "CREATE TABLE whole (LIKE #) PARTITION BY LIST (version); ALTER TABLE whole ATTACH PARTITION # DEFAULT",
+        "ALTER TABLE # RENAME TO lines; CREATE VIEW # AS TABLE lines",
+    ];
+    let fleet = Fleet::small(attachments.len()).await?;
+    fleet.sql("CREATE ROLE mill").await?;
+    fleet.write("1_credit.sql", CREDIT);
+    fleet.migrate("").await.exits(0);
+    for (name, attachment) in fleet.names().zip(attachments) {
+        fleet.sql(&format!("GRANT ALL ON DATABASE {name} TO mill")).await?;
+        remake_ledger(&fleet, &name).await?;
+        let attach = format!(
+            "SET search_path = {name}; SET ROLE mill; {attachment}; RESET ROLE; ALTER TABLE # OWNER TO postgres"
+        );
+        fleet.sql(&attach.replace('#', "bucketbound_migrations")).await?;
+    }
+    fleet.write("2_credit.sql", CREDIT);
+    for flags in ["--status", ""] {
+        fleet.migrate(flags).await.exits(1).says("Drifted (5): its ledger is no plain table");
+    }
+    assert_eq!(fleet.balances().await?, [1; 5]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn what_an_import_has_left_is_no_part_of_a_schema() -> Result<()> {
+    let fleet = Fleet::small(3).await?;
+    fleet.sql("CREATE TABLE m01.bucketbound_import (origin text); CREATE TABLE m02.bucketbound_import (origin text)").await?;
+    fleet.write("1_currency.sql", CURRENCY);
+    fleet.migrate("").await.exits(0);
+    fleet.migrate("--status").await.exits(0);
+    // What the last release recorded for such a database.
+    let recorded = "UPDATE #.bucketbound_migrations SET schema_hash = '5d0593f593d9271d385c3d0b39cb35e7'";
+    fleet.sql(&format!("{}; {}", recorded.replace('#', "m01"), recorded.replace('#', "m02"))).await?;
+    fleet.migrate("--status").await.exits(0);
     Ok(())
 }
 
