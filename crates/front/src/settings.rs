@@ -34,7 +34,7 @@ enum Kind {
 }
 
 pub const READS: &str = "bucketbound.reads";
-const ANSWERS: &str = "bucketbound.answers";
+pub const ANSWERS: &str = "bucketbound.answers";
 pub const AS_OF: &str = "bucketbound.as_of";
 /// It is the cluster's, and no session holds it.
 pub const RETENTION: &str = "bucketbound.retention";

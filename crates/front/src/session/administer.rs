@@ -14,7 +14,7 @@ use crate::{
     audit::Change,
     limits::Limit,
     roles::{ROLES_DATABASE, store},
-    settings::Settings,
+    settings::{ANSWERS, AS_OF, READS, Settings},
 };
 
 /// A role's settings are kept in memory by every node that it is connected to.
@@ -139,8 +139,12 @@ impl<B: Backend> Session<'_, B> {
             Some(limit) => {
                 self.access.check_choice(limit, &value, database.as_deref().unwrap_or(&self.own))?
             }
+            None if [AS_OF, sql::Settings::REPLICA_CHECKS].contains(&name) => {
+                let hint = "Use SET in the session that needs it.";
+                return Err(SqlError::unsupported(format_args!("storing {name}"), hint));
+            }
             // A mistyped limit would protect nobody.
-            None if name.starts_with("bucketbound.") => {
+            None if name.starts_with("bucketbound.") && ![ANSWERS, READS].contains(&name) => {
                 fail!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
             }
             None => {}

@@ -195,3 +195,18 @@ async fn a_databases_limits_bind_a_statement_that_reads_no_table() {
         assert_eq!(ask(&client, &query).await, expected, "{role} in {path}");
     }
 }
+
+#[tokio::test]
+async fn the_ways_of_reading_and_answering_can_be_stored_for_a_role() {
+    let (server, administrator) = platform().await;
+    for (name, value, default) in [("answers", "provisional", "proven"), ("reads", "leased", "confirmed")] {
+        for (change, shown) in [
+            (format!("SET bucketbound.{name} = {value}"), value),
+            (format!("RESET bucketbound.{name}"), default),
+        ] {
+            assert_eq!(ask(&administrator, &format!("ALTER ROLE merchant {change}")).await, "", "{change}");
+            let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+            assert_eq!(ask(&merchant, &format!("SHOW bucketbound.{name}")).await, shown);
+        }
+    }
+}

@@ -26,8 +26,16 @@ pub fn is_applications_own(name: &str) -> bool {
 }
 
 /// The settings that we add to PostgreSQL's.
-const OURS: [&str; 7] =
-    ["as_of", "max_size", "reads", "replica_checks", "retention", "statement_memory", "write_rate"];
+const OURS: [&str; 8] = [
+    "answers",
+    "as_of",
+    "max_size",
+    "reads",
+    "replica_checks",
+    "retention",
+    "statement_memory",
+    "write_rate",
+];
 
 /// Refuses a name that has our prefix and is none of our settings. A misspelt `as_of` would read the present.
 pub fn check_reserved_prefix(name: &str) -> Result<()> {
