@@ -30,11 +30,13 @@ Policies that name only clerks are that example, so the merchant stays free. A p
 A policy for `PUBLIC` on a table that clerks are granted could be either, and gets 42501 with a hint. A definition that would move a table from one kind to another records an owner.
 
 Two guesses can be wrong. An administrator's table whose policies name only clerks is stored exactly as the example is, and stays open to roles with `ALL`, as a table without row security is.
-And a merchant's table with a policy for `PUBLIC`, meant for roles with `SELECT ON DATABASE`, now binds that merchant. The test is `row_security_of_the_last_release_binds_roles_with_all_on_the_database`, on a bucket that 0.2.0 wrote.
+And a merchant's table with a policy for `PUBLIC`, meant for roles with `SELECT ON DATABASE`, now binds that merchant. Both came true, and [the guesses are gone](bug-the-owner-of-an-old-table-was-guessed.md).
 
 ## The ways round a policy
 
 Binding the role was one line. It could then still do each of these, so `define/reserved.rs` judges a definition by comparing the catalog before and after it.
+
+The list was not whole: [ordinary tables were missing](bug-a-merchants-code-ran-with-the-platforms-rights.md).
 
 | Way | Now |
 |---|---|

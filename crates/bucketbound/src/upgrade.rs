@@ -18,6 +18,11 @@ use crate::{identity::Identity, location::Location};
 /// For the nodes to seal one that they have given up, and as long again for the bucket.
 const PATIENCE: Duration = Duration::from_secs(30);
 
+/// This command reads only the bucket, so it cannot ask the databases itself.
+const TABLES_WITHOUT_OWNER: &str = "A table that got row security under 0.2.0 refuses every role with CREATE until ALTER TABLE ... OWNER TO \
+    names its owner. To list those tables, run:\n  \
+    bucketbound query --databases '*' 'SELECT unnest(bucketbound_tables_without_owner())'";
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -34,6 +39,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let host = Host::real();
     let bucket = args.location.open_cluster(&host).await?;
     let work = async {
+        if active(&bucket).await? < format::newest() {
+            eprintln!("{TABLES_WITHOUT_OWNER}\n");
+        }
         if args.finish {
             finish(&host, &bucket).await?;
             complete(&args.location, &bucket).await?;

@@ -17,17 +17,16 @@ use serde::{Deserialize, Serialize};
 use values::Cell;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub(crate) use self::{
-    definitions::differ,
-    findings::{Look, Order},
-    notes::{Loop, Mark, NewRows, Notes},
-    trace::Written,
-};
 pub use self::{
     findings::{Findings, RowName},
     footprint::Footprint,
     partial_run::PartialRun,
     replay::Searched,
+};
+pub(crate) use self::{
+    findings::{Look, Order},
+    notes::{Loop, Mark, NewRows, Notes},
+    trace::Written,
 };
 use crate::catalog::Id;
 

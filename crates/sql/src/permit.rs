@@ -8,12 +8,13 @@ use std::sync::Arc;
 use values::{Result, SqlError, SqlState, fail};
 
 use crate::{
-    Command, Privileges, Settings,
+    Command, Privileges, Settings, Statement,
     catalog::{Catalog, Id, MAX_CATALOG_BYTES, Relation},
     locks::Mode,
     plan::{Plan, Work},
     rights::{
-        Actor, Allowed, Authority, Demands, Kind, Need, Rights, RowRule, WHOLE, denied, ledger, ledger_denied,
+        Actor, Allowed, Authority, Demands, Kind, Makers, Need, Reach, Rights, RowRule, WHOLE, denied,
+        ledger, ledger_denied,
     },
     sqlite::{Connection, context::Context, failure, layout::CATALOG},
 };
@@ -105,17 +106,62 @@ pub fn as_owner<T>(connection: &Connection, object: Id, work: impl FnOnce() -> R
     as_role(connection, owner, work)
 }
 
+/// The same for a table, which may belong to the whole database and so only be shown as `postgres`'s. Its maker then stands
+/// in for an owner, or else the caller does. Either gets every privilege on the database, and no right beyond that.
+pub fn as_table_owner<T>(connection: &Connection, table: Id, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    prepare(connection)?;
+    if connection.context().rights().owners.contains_key(&table) {
+        return as_owner(connection, table, work);
+    } else if !connection.context().makers.contains_key(&table) {
+        let maker = Makers::load(connection)?.of(table);
+        connection.context().makers.insert(table, maker);
+    }
+    let context = connection.context();
+    let (caller, maker) = (&context.actor, context.makers[&table].as_ref());
+    let is_callers = maker.is_some_and(|it| it.key() == caller.key());
+    let role = maker.filter(|_| !is_callers).unwrap_or(caller).role.clone();
+    let stands_in_for = if is_callers { context.stands_in_for } else { Some(table) };
+    drop(context);
+    as_role(connection, Actor { role, privileges: Privileges::all() }, || {
+        connection.context().stands_in_for = stands_in_for;
+        work()
+    })
+}
+
 /// The rights must have been [loaded](prepare).
 pub fn as_role<T>(connection: &Connection, role: Actor, work: impl FnOnce() -> Result<T>) -> Result<T> {
-    let caller = std::mem::replace(&mut connection.context().actor, role);
+    let mut context = connection.context();
+    let outer = (context.is_platform, context.stands_in_for);
+    if role.key() != context.actor.key() {
+        (context.is_platform, context.stands_in_for) = (false, None);
+    }
+    let caller = std::mem::replace(&mut context.actor, role);
+    drop(context);
     connection.context().find_users_path();
     let user_reads = connection.context().running.as_ref().map_or(0, |it| it.user_reads);
     let done = work();
     // Nothing in that has depended on who the caller is.
     connection.context().running.iter_mut().for_each(|running| running.user_reads = user_reads);
-    connection.context().actor = caller;
-    connection.context().find_users_path();
+    let context = &mut *connection.context();
+    (context.actor, (context.is_platform, context.stands_in_for)) = (caller, outer);
+    context.find_users_path();
     done
+}
+
+/// Comes before anything is used. `add` tells the statement's [`Reach`] of it.
+pub fn check_reach(connection: &Connection, add: impl FnOnce(&mut Reach, &Catalog)) -> Result<()> {
+    let mut context = connection.context();
+    let Context { reach, catalog, .. } = &mut *context;
+    if catalog.has_rights {
+        add(reach, catalog);
+    }
+    if !reach.needs_check() {
+        return Ok(());
+    }
+    drop(context);
+    prepare(connection)?;
+    let context = &mut *connection.context();
+    context.reach.check(context.rights.as_deref(), &context.catalog)
 }
 
 impl Demands {
@@ -124,6 +170,7 @@ impl Demands {
         held.is_all()
             && self.row_rules.is_empty()
             && !self.shows_rights
+            && !self.may_meet_policies
             && !self.writes_ledger
             && self.closed_catalogs.is_empty()
             && self.needs.iter().all(|need| need.through.is_none())
@@ -133,6 +180,7 @@ impl Demands {
 /// Definitions are judged as they are carried out. As in PostgreSQL, what a foreign key does in turn needs no privilege.
 pub fn check(connection: &Connection, demands: &Demands, writes: bool) -> Result<()> {
     if demands.shows_rights { prepare_owners(connection) } else { prepare(connection) }?;
+    check_reach(connection, |reach, _| reach.add_plan(demands))?;
     let context = connection.context();
     let authority = context.authority();
     demands.needs.iter().filter_map(|need| need.through).try_for_each(|view| context.check_definer(view))?;
@@ -170,6 +218,14 @@ pub fn check(connection: &Connection, demands: &Demands, writes: bool) -> Result
             return Err(denied(&context.catalog, DENIED, table.id)
                 .with_detail("It got row security under a release that did not record who made it, so its policies may not be meant for this role.")
                 .with_hint("Have the administrator run ALTER TABLE ... OWNER TO this role to free it, or OWNER TO postgres to bind it."));
+        } else if let Some(acting) = context.stands_in_for.filter(|_| rule.through.is_none()) {
+            let detail = format!(
+                "A foreign key's action runs as the owner of table {}, which has none on record, so which rows it may use is not known.",
+                context.catalog.table(acting).name
+            );
+            return Err(denied(&context.catalog, DENIED, table.id)
+                .with_detail(detail)
+                .with_hint("Have the administrator name that table's owner with ALTER TABLE ... OWNER TO."));
         }
     }
     let is_bound = |rule: &&RowRule| rule.policies.is_some() || context.may_not_borrow_past(rule.table);
@@ -186,11 +242,12 @@ pub fn check(connection: &Connection, demands: &Demands, writes: bool) -> Result
 /// For a client's statement, and for a statement or an expression of stored code.
 pub fn check_plan(connection: &Connection, plan: &Plan) -> Result<()> {
     let context = connection.context();
-    if plan.demands.are_met_by(context.actor.privileges) && context.rights_change.is_none() {
-        return Ok(());
-    }
+    let is_met = plan.demands.are_met_by(context.actor.privileges) && context.rights_change.is_none();
     drop(context);
-    check(connection, &plan.demands, plan.writes)
+    match is_met {
+        true => check_reach(connection, |reach, _| reach.add_plan(&plan.demands)),
+        false => check(connection, &plan.demands, plan.writes),
+    }
 }
 
 /// Every call of stored code passes here, whatever made it. A trigger's function is asked for when the trigger is made.
@@ -213,6 +270,26 @@ pub fn check_reader(plan: &Plan, held: Privileges) -> Result<()> {
         Work::Define(_) => Err(of_change(only_reads(), plan.command)),
         _ => Err(only_reads()),
     }
+}
+
+/// An [advisory lock](crate::advisory) is a row. In a shared database it takes scarce room, and makes all the readers wait.
+pub fn check_may_hold_lock(connection: &Connection, catalog: &Catalog, statement: &Statement) -> Result<()> {
+    if !connection.context().is_shared || !(statement.privileges - Privileges::CONNECT).only_read() {
+        return Ok(());
+    }
+    let (actor, rights) = (statement.actor(), load(connection, catalog, statement.settings.as_deref())?);
+    let authority = Authority { actor: &actor, rights: rights.as_deref().unwrap_or(Rights::NONE) };
+    let may_write = |id| {
+        let held = authority.held(id, Kind::Table) | authority.held_on_column(id, None);
+        held.intersects(Allowed::INSERT | Allowed::UPDATE | Allowed::DELETE)
+    };
+    if catalog.tables.iter().any(|table| may_write(table.id)) {
+        return Ok(());
+    }
+    let message =
+        format!("{DENIED} an advisory lock in a shared database, where this role may write no table");
+    Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
+        .with_hint("Connect to another database to take it."))
 }
 
 pub fn only_reads() -> SqlError {
@@ -316,7 +393,9 @@ impl Context {
     }
 
     /// For SQL that was written for no role in particular, such as that of a check whose function reads a table.
-    pub fn check_sees_whole(&self, object: Id, through: Option<Id>) -> Result<()> {
+    pub fn check_sees_whole(&mut self, object: Id, through: Option<Id>) -> Result<()> {
+        self.reach.add_any(object, &self.catalog, false);
+        self.reach.check(self.rights.as_deref(), &self.catalog)?;
         let authority = self.authority().through(through);
         match self.catalog.find_id(object) {
             None if self.catalog.object(object).is_some() => {

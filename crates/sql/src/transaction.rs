@@ -332,6 +332,9 @@ impl<'a> Transaction<'a> {
     fn change_locks(&mut self, statement: &Statement) -> Result<Answer> {
         self.has_changed_locks = true;
         let mut change = advisory::change_in(statement)?;
+        if change.add.is_some() {
+            permit::check_may_hold_lock(self.connection, &self.schema.catalog, statement)?;
+        }
         match (advisory::has_table(self.connection)?, change.removes_all) {
             (true, true) => change.remove = advisory::all_holds(self.connection)?,
             (true, false) | (false, true) => {}
@@ -561,6 +564,8 @@ impl<'a> Transaction<'a> {
         context.sender.clone_from(&statement.sender);
         (context.actor, context.rights) = (statement.actor(), None);
         context.is_platform = statement.is_by_platform();
+        context.makers.clear();
+        context.reach.clear();
         context.rights_change = self.rights_change.as_ref().filter(|it| it.binds(statement)).cloned();
         context.path.clone_from(path);
         context.databases.clone_from(&statement.databases);

@@ -124,6 +124,7 @@ impl Worker {
         let mut context = pooled.connection.context();
         context.owed = owed.cloned().unwrap_or_default();
         options.database.clone_into(&mut context.database);
+        context.is_shared = image.is_shared();
         context.spare_pages = image.spare_pages();
         context.begin_run(options);
         context.locks.new_rows = std::mem::take(&mut context.owed.new_rows);

@@ -261,3 +261,21 @@ async fn a_copy_is_read_within_its_databases_timeout() -> Result<()> {
     one.run("ALTER DATABASE reference SET bucketbound.shared TO DEFAULT").await?;
     check(&mut one, &[("SELECT setconfig::text FROM pg_db_role_setting", "{statement_timeout=3000}")]).await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_a_role_that_may_write_a_shared_database_stores_an_advisory_lock_there() -> Result<()> {
+    let (_servers, mut one, _) = begin().await?;
+    // A lock belongs to the database that its session connected to.
+    one.run(
+        "CREATE ROLE shop; GRANT CONNECT ON DATABASE postgres TO shop; CREATE TABLE public.plans (name text);
+         GRANT SELECT ON public.plans TO shop",
+    )
+    .await?;
+    let (lock, unlock) = ("SELECT pg_try_advisory_lock(1)::int", "SELECT pg_advisory_unlock(1)::int");
+    check(&mut one, &[("SET ROLE shop", ""), (lock, "1"), ("RESET ROLE", "")]).await?;
+    one.run("ALTER DATABASE postgres SET bucketbound.shared = on").await?;
+    one.run("SET ROLE shop").await?;
+    check(&mut one, &[(unlock, "1"), (lock, "42501"), ("SELECT pg_advisory_xact_lock(2)", "42501")]).await?;
+    one.run("RESET ROLE; GRANT INSERT ON public.plans TO shop; SET ROLE shop").await?;
+    check(&mut one, &[(lock, "1"), (unlock, "1")]).await
+}

@@ -55,7 +55,7 @@ async fn drop_role_finds_what_an_earlier_build_gave_the_role() -> Result<()> {
 
 /// `make_policies_sample` says who made each table. Its policy shows 5 of its 12 cents.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn row_security_of_the_last_release_binds_roles_with_all_on_the_database() -> Result<()> {
+async fn row_security_with_no_owner_on_record_refuses_roles_with_all_on_the_database() -> Result<()> {
     const DENIED: &str = "ERROR 42501";
     let sample = Sample::unpack("policies", "live").await?;
     sample.start().await?;
@@ -65,19 +65,21 @@ async fn row_security_of_the_last_release_binds_roles_with_all_on_the_database()
             assert_eq!(sample.ask(user, "shop", &[&query]).await, sum, "{user}: {query}");
         }
     };
-    let run = async |user, query, answer| {
+    let run = async |user, query, answer: &str| {
         assert_eq!(sample.ask(user, "shop", &[query]).await, answer, "{user}: {query}")
     };
+    let tables = ["for_all", "for_app", "for_clerk", "for_nobody", "granted_to_app", "unclear"];
+    let listed =
+        "SELECT string_agg(name, ' ' ORDER BY name) FROM unnest(bucketbound_tables_without_owner()) name";
+    let all = tables.map(|table| format!("public.{table}")).join(" ");
     for is_finished in [false, true] {
         if is_finished {
             crate::finish_upgrade(&sample).await?;
         }
-        sums("for_all", ["12", "5", "5"]).await;
-        sums("for_app", ["12", "NULL", "5"]).await;
-        sums("for_nobody", ["12", "NULL", "NULL"]).await;
-        sums("granted_to_app", ["12", "5", "5"]).await;
-        sums("for_clerk", ["12", "12", "12"]).await;
-        sums("unclear", ["12", DENIED, DENIED]).await;
+        run("postgres", listed, &all).await;
+        for table in tables {
+            sums(table, ["12", DENIED, DENIED]).await;
+        }
         run("clerk", "SELECT sum(cents) FROM unclear", "5").await;
         for way_round in [
             "ALTER TABLE for_all DISABLE ROW LEVEL SECURITY",
@@ -86,19 +88,23 @@ async fn row_security_of_the_last_release_binds_roles_with_all_on_the_database()
             "ALTER POLICY own ON for_all TO clerk",
             "DROP POLICY own ON for_app",
             "CREATE POLICY mine ON for_nobody TO clerk USING (true)",
+            "CREATE POLICY mine ON for_clerk TO app USING (true)",
             "UPDATE unclear SET cents = 0",
+            "CREATE VIEW lent AS TABLE for_clerk; TABLE lent",
         ] {
             run("app", way_round, DENIED).await;
         }
+        run("app", "CREATE TABLE own (a int); CREATE INDEX ON own (a); DROP TABLE own", "").await;
     }
-    // No change of policies opens a table, or shuts out the role that makes it.
-    run("postgres", "ALTER POLICY own ON for_all TO clerk", "").await;
-    sums("for_all", ["12", "NULL", "NULL"]).await;
-    run("postgres", "GRANT SELECT ON for_nobody TO clerk", "").await;
-    sums("for_nobody", ["12", "NULL", "NULL"]).await;
-    run("merchant", "ALTER POLICY own ON for_clerk TO PUBLIC", "").await;
-    sums("for_clerk", ["12", "12", "5"]).await;
-    run("postgres", "ALTER TABLE unclear OWNER TO merchant", "").await;
+    // No change of policies or grants settles whose a table is.
+    run("postgres", "ALTER POLICY own ON for_all TO clerk; GRANT SELECT ON for_nobody TO clerk", "").await;
+    run("postgres", listed, &all).await;
+    // Its owner would be bound too.
+    run("postgres", "ALTER TABLE granted_to_app FORCE ROW LEVEL SECURITY", "").await;
+    sums("granted_to_app", ["12", "5", "5"]).await;
+    run("postgres", "ALTER TABLE for_app OWNER TO postgres; ALTER TABLE unclear OWNER TO merchant", "").await;
+    sums("for_app", ["12", "NULL", "5"]).await;
     sums("unclear", ["12", "12", "5"]).await;
+    run("postgres", listed, "public.for_all public.for_clerk public.for_nobody public.granted_to_app").await;
     Ok(())
 }

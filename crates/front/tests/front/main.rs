@@ -10,6 +10,7 @@ mod explain;
 mod faults;
 mod fuzz;
 mod greed;
+mod hidden_rows;
 mod leaving;
 mod lending;
 mod limits;

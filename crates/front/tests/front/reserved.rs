@@ -86,6 +86,8 @@ async fn a_role_with_all_on_the_database_has_no_way_round_anothers_policy() {
         "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
          CREATE TRIGGER f BEFORE UPDATE ON invoices FOR EACH ROW EXECUTE FUNCTION f()",
         "SET LOCAL row_security = off; TABLE invoices",
+        "ALTER TABLE t ADD b int",
+        "ALTER SCHEMA public RENAME TO other",
     ] {
         assert_eq!(ask(&merchant, denied).await, "42501", "{denied}");
     }
@@ -105,7 +107,7 @@ async fn a_role_with_all_on_the_database_has_no_way_round_anothers_policy() {
         ),
         (by_cascade, "6"),
         (
-            "CREATE OR REPLACE FUNCTION own() RETURNS int LANGUAGE sql AS 'SELECT 2'; ALTER TABLE t ADD b int",
+            "CREATE OR REPLACE FUNCTION own() RETURNS int LANGUAGE sql AS 'SELECT 2'; ALTER TABLE heads ADD b int",
             "",
         ),
         ("GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC", ""),
@@ -194,4 +196,77 @@ async fn no_error_of_a_definition_shows_a_row_that_anothers_policy_hides() {
         assert_eq!(ask(&merchant, denied).await, "42501", "{denied}");
     }
     expect(&merchant, &[("CREATE TYPE own AS ENUM ('a')", ""), ("ALTER TYPE own ADD VALUE 'b'", "")]).await;
+}
+
+#[tokio::test]
+async fn code_on_anothers_table_is_kept_from_hidden_rows_until_the_table_has_an_owner() {
+    let (_server, [administrator, merchant, _, pool]) = roles().await;
+    administrator.batch_execute(CREATE).await.unwrap();
+    let attach = "CREATE TABLE seen (cents int); ALTER TABLE invoices ADD note text DEFAULT '', ADD CHECK (cents > 0);
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$
+            BEGIN IF NEW.a = 2 THEN INSERT INTO seen SELECT sum(cents) FROM invoices; END IF; RETURN NEW; END $$;
+        CREATE TRIGGER note BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION note();
+        ALTER TABLE keyed ADD note text DEFAULT 'none'; CREATE INDEX ON keyed (note)";
+    merchant.batch_execute(attach).await.unwrap();
+    let cases = [
+        ("INSERT INTO t VALUES (2)", ""),
+        (SECURE, "42501"),
+        ("ALTER TABLE invoices OWNER TO postgres", ""),
+        (SECURE, ""),
+        // Neither its code alone nor a column or an index is any harm.
+        ("INSERT INTO t VALUES (1)", ""),
+        ("SELECT sum(cents) FROM invoices, t WHERE a = 1", "12"),
+        ("INSERT INTO keyed SELECT cents FROM invoices", ""),
+        ("INSERT INTO t VALUES (2)", "42501"),
+        ("INSERT INTO t SELECT cents FROM invoices", "42501"),
+    ];
+    expect(&administrator, &cases).await;
+    expect(&merchant, &[("ALTER TABLE t OWNER TO postgres", "42501")]).await;
+    expect(&pool, &[("ALTER TABLE t OWNER TO postgres", "")]).await;
+    expect(&administrator, &[("INSERT INTO t VALUES (2); TABLE seen", "12,12")]).await;
+}
+
+#[tokio::test]
+async fn a_foreign_keys_action_runs_as_the_role_that_made_the_table() {
+    let (_server, clients) = roles().await;
+    let [administrator, ..] = &clients;
+    administrator.batch_execute(&format!("{CREATE}; {SECURE}")).await.unwrap();
+    let make = "CREATE TABLE heads (id int PRIMARY KEY); CREATE TABLE lines (id int REFERENCES heads ON DELETE CASCADE);
+        CREATE TABLE seen (what text); CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            INSERT INTO seen VALUES (current_user);
+            IF OLD.id = 2 THEN INSERT INTO seen SELECT sum(cents) FROM invoices; END IF;
+            RETURN OLD; END $$;
+        CREATE TRIGGER note BEFORE DELETE ON lines FOR EACH ROW EXECUTE FUNCTION note()";
+    let delete = |id| {
+        format!(
+            "TRUNCATE seen; INSERT INTO heads VALUES ({id}); INSERT INTO lines SELECT * FROM heads; DELETE FROM heads; TABLE seen"
+        )
+    };
+    for (maker, name) in clients.iter().zip(["postgres", "merchant", "deploy", "pool"]) {
+        maker.batch_execute(make).await.unwrap();
+        for caller in &clients {
+            assert_eq!(ask(caller, &delete(1)).await, name);
+            // Which policies bind a maker is known only when it is the caller.
+            let seen = match name {
+                "postgres" => "postgres,12".into(),
+                _ if std::ptr::eq(caller, maker) => format!("{name},5"),
+                _ => "42501".into(),
+            };
+            assert_eq!(ask(caller, &delete(2)).await, seen);
+        }
+        administrator.batch_execute(&format!("ALTER TABLE lines OWNER TO {name}")).await.unwrap();
+        let seen = format!("{name},{}", if name == "postgres" { 12 } else { 5 });
+        assert_eq!(ask(administrator, &delete(2)).await, seen);
+        administrator.batch_execute("DROP TABLE heads, lines, seen; DROP FUNCTION note").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_merchants_definer_has_none_of_the_platforms_rights_when_that_calls_it() {
+    let (_server, [administrator, merchant, ..]) = roles().await;
+    administrator.batch_execute(&format!("{CREATE}; {SECURE}")).await.unwrap();
+    let lift = "CREATE FUNCTION lift() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS $$
+        BEGIN ALTER TABLE invoices DISABLE ROW LEVEL SECURITY; END $$";
+    merchant.batch_execute(lift).await.unwrap();
+    expect(&administrator, &[("SELECT lift()", "42501")]).await;
 }

@@ -72,6 +72,8 @@ impl<'a> Binder<'a> {
         }
         self.demands.writes_keys |=
             keys::is_stand_in(self.catalog, target.table) || keys::token_of(target.table).is_some();
+        self.demands.may_meet_policies = self.catalog.tables.iter().any(|it| it.has_row_security)
+            && self.catalog.defined.iter().any(|it| it.as_function().is_some());
         let inserted = Vec::from_iter(std::mem::take(&mut self.inserted));
         let (insert, delete) = ((Allowed::INSERT, &inserted[..]), (Allowed::DELETE, &[][..]));
         let changes = match kind {

@@ -301,6 +301,7 @@ impl Definer<'_> {
             Operation::SetOwner(role) => self.set_owner(id, role)?,
             Operation::ForceRowSecurity(is_on) => self.catalog.table_mut(id).forces_row_security = *is_on,
             Operation::SetRowSecurity(is_on) => {
+                is_on.then(|| self.check_may_secure(id)).transpose()?;
                 self.catalog.table_mut(id).has_row_security = *is_on;
                 self.publish_row_security()?;
             }

@@ -222,6 +222,9 @@ impl Definer<'_> {
             for (named, columns) in &grant.privileges {
                 let possible = if columns.is_empty() { kind.all() } else { Allowed::ON_COLUMNS };
                 let privileges = among(*named, possible)?;
+                if grant.is_granted {
+                    self.note_deputies(&roles, privileges);
+                }
                 let mut numbers = self.column_numbers(object, columns)?;
                 if columns.is_empty() {
                     let list = self.rights.list(object, kind).into_owned();
@@ -337,6 +340,9 @@ impl Definer<'_> {
         }
         let privileges =
             grant.privileges.iter().map(|it| among(it.0, kind.all())).collect::<Result<Allowed>>()?;
+        if grant.is_granted {
+            self.note_deputies(roles, privileges);
+        }
         let mut places =
             schemas.iter().map(|it| self.schema_to_grant(it).map(Some)).collect::<Result<Vec<_>>>()?;
         places.extend(schemas.is_empty().then_some(None));

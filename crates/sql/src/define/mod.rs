@@ -33,6 +33,7 @@ mod reserved;
 mod retype;
 mod schema;
 mod sequence;
+mod suspects;
 mod table;
 mod temporary;
 pub mod tree;
@@ -92,6 +93,10 @@ pub struct Definer<'a> {
     is_only: bool,
     /// What the definition must [leave as it is](reserved).
     reserved: host::Set<Id>,
+    /// The author of [suspect](crate::rights::Suspects) code that may be making this definition with another role's rights.
+    hidden_author: Option<Actor>,
+    /// What the platform has named an owner for.
+    adopted: Vec<Id>,
     /// See [`Definer::weaker_locks`].
     shown_locks: Vec<(Id, Option<crate::locks::Mode>)>,
 }
@@ -159,6 +164,8 @@ impl<'a> Definer<'a> {
             },
             is_only: false,
             reserved: Default::default(),
+            hidden_author: None,
+            adopted: Vec::new(),
             shown_locks: Vec::new(),
             notice: None,
             slice: None,
@@ -176,6 +183,7 @@ impl<'a> Definer<'a> {
         if self.slice.is_none() {
             self.shown_locks = self.weaker_locks(definition);
         }
+        self.hidden_author = self.find_hidden_author()?;
         self.reserved = self.find_reserved()?;
         self.check_rows_untouched(definition)?;
         self.make_temporary_schema(definition)?;

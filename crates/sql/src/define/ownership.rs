@@ -5,7 +5,7 @@
 //! exception, since it must not lend more than its creator had. A superuser owns what it creates, as in PostgreSQL.
 //! And what is [reserved](super::reserved) has an owner.
 
-use catalog::{Catalog, Id};
+use catalog::{Catalog, Id, Relation};
 use host::Set;
 use values::{Result, SqlError, SqlState, fail, quote_identifier};
 
@@ -14,7 +14,7 @@ use crate::{
     Object,
     asking::{Attention, Wants},
     permit::{self, DENIED},
-    rights::{Actor, Allowed, Authority, Kind, List, Makers, Rights, WHOLE, denied},
+    rights::{Actor, Allowed, Authority, Kind, List, Makers, Rights, Suspects, WHOLE, denied},
     steering::Subrequest,
 };
 
@@ -48,8 +48,16 @@ impl Definer<'_> {
         let sequences =
             self.catalog.sequences.iter().filter(|it| it.owner.is_some_and(|of| of.relation == object));
         sequences.map(|it| it.id).chain([object]).for_each(|id| self.rights.set_owner(id, &owner));
+        if self.catalog.schema_name(object).is_some() {
+            self.note_deputies(&[owner.key()], Allowed::CREATE);
+        }
         // A merchant that restores a dump names `postgres` as the owner of all that it makes.
-        if self.is_trusted() { Makers::forget(self.runner.connection, |_, id| id == object) } else { Ok(()) }
+        if !self.is_trusted() || self.hidden_author.is_some() {
+            return Ok(());
+        }
+        self.adopted.push(object);
+        self.clear_suspect(object);
+        Makers::forget(self.runner.connection, |_, id| id == object)
     }
 
     /// Dumps name the owners of another cluster. What was to lend such a role's rights must not lend the restorer's.
@@ -66,7 +74,7 @@ impl Definer<'_> {
     }
 
     fn check_may_give(&self, object: Id, to: &Actor) -> Result<()> {
-        if self.gains_rows_from(to) && Rights::lending(&self.catalog).any(|id| id == object) {
+        if self.gains_rows_from(to) && self.would_lend(object, to) {
             fail!(INSUFFICIENT_PRIVILEGE, "must be member of role \"{}\"", to.name());
         } else if self.actor.owns_database() {
             return Ok(());
@@ -92,7 +100,13 @@ impl Definer<'_> {
     fn would_borrow(&self, object: Id, heir: &Actor) -> bool {
         self.is_outranked_by(heir)
             && self.rights.owner(object).key() != heir.key()
-            && Rights::lending(&self.catalog).any(|id| id == object)
+            && self.would_lend(object, heir)
+    }
+
+    /// A table lends its owner's rights to a foreign key's action, unless it is only shown as `postgres`'s.
+    fn would_lend(&self, object: Id, heir: &Actor) -> bool {
+        Rights::lending(&self.catalog).any(|id| id == object)
+            || heir.role.is_some() && Rights::lending_tables(&self.catalog).any(|it| it.id == object)
     }
 
     /// Whether that role's view would show this one rows that row security hides from it.
@@ -116,7 +130,7 @@ impl Definer<'_> {
             Vec::from_iter(self.rights.owners.iter().filter(|it| roles.contains(it.1)).map(|it| *it.0));
         if let Some(heir) = heir.map(|role| self.role(role)).transpose()? {
             owned.iter().try_for_each(|&id| self.check_may_give(id, &heir))?;
-            if owned.iter().any(|&id| self.would_borrow(id, &heir)) {
+            if owned.iter().any(|&id| self.would_borrow(id, &heir) || self.would_lose(id, &heir)) {
                 fail!(INSUFFICIENT_PRIVILEGE, "permission denied to reassign objects");
             }
             owned.into_iter().for_each(|id| self.rights.set_owner(id, &heir));
@@ -171,6 +185,7 @@ impl Definer<'_> {
     /// Ends a definition: what it made gets its owner and its default privileges, and the rights are stored.
     pub(super) fn settle_rights(&mut self) -> Result<()> {
         let before = self.before;
+        self.note_administrators_tables()?;
         let is_secured = self.catalog.tables.iter().any(|it| it.has_row_security);
         if self.actor.role.is_none() && self.rights == *Rights::NONE && !before.has_rights && !is_secured {
             return Ok(());
@@ -211,6 +226,7 @@ impl Definer<'_> {
         self.rights.remember(&self.actor);
         self.rights.is_doubtful = false;
         self.rights.sweep(&self.catalog);
+        self.note_suspects()?;
         self.catalog.has_rights = self.rights != *Rights::NONE;
         if self.rights == *self.runner.connection.context().rights() {
             return Ok(());
@@ -218,10 +234,40 @@ impl Definer<'_> {
         permit::store(self.runner.connection, std::mem::take(&mut self.rights))
     }
 
+    /// A foreign key's action runs as `postgres` only on a table that is known to be its own: one that has no other owner or
+    /// maker, and that a superuser has given its triggers or its keys.
+    fn note_administrators_tables(&self) -> Result<()> {
+        if !self.actor.is_superuser()
+            || self.hidden_author.is_some()
+            || pages::active_format() < Suspects::FIRST_FORMAT
+        {
+            return Ok(());
+        }
+        let attached = |catalog: &Catalog, id| match catalog.find_id(id) {
+            Some(Relation::Table(table)) => {
+                table.foreign_keys.len()
+                    + catalog.downwards(table).iter().map(|it| it.triggers.len()).sum::<usize>()
+            }
+            _ => 0,
+        };
+        let is_claimed =
+            |id: &Id| self.adopted.contains(id) || attached(&self.catalog, *id) > attached(self.before, *id);
+        let tables = Rights::lending_tables(&self.catalog).map(|it| it.id);
+        let mut tables =
+            Vec::from_iter(tables.filter(|&id| self.rights.owner(id).role.is_none()).filter(is_claimed));
+        if !tables.is_empty() {
+            let makers = Makers::load(self.runner.connection)?;
+            tables.retain(|&id| makers.of(id).is_none());
+        }
+        Makers::add(self.runner.connection, &self.catalog, Actor::ADMINISTRATOR, &tables)
+    }
+
     /// A temporary object may outlast its session for a while, and must not keep its role from being dropped.
     fn keeps_what_it_makes(&self, schema: Id) -> bool {
         let is_temporary = || self.catalog.schemas.iter().any(|it| it.id == schema && it.holder.is_some());
         !self.actor.owns_database()
+            // With no note of its maker, it would be reserved for others.
+            || pages::active_format() < Makers::FIRST_FORMAT && self.is_restricted() && !is_temporary()
             || self.actor.role.as_ref().is_some_and(|it| it.is_superuser) && !is_temporary()
     }
 
@@ -235,7 +281,9 @@ impl Definer<'_> {
 
     /// For one that has been changed.
     pub(super) fn lend_no_more_than_own(&mut self, object: Id) {
-        if self.is_outranked_by(self.rights.owner(object)) {
+        let owner = self.rights.owner(object);
+        let is_a_peers = owner.owns_database() && !self.actor.answers_to(owner.key()) && !self.is_trusted();
+        if is_a_peers || self.is_outranked_by(owner) {
             self.rights.set_owner(object, &self.actor);
         }
     }

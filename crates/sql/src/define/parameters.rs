@@ -64,6 +64,14 @@ impl Definer<'_> {
             kept.retain(|old| !given.iter().any(|(name, _)| old.split('=').next() == Some(name)));
             kept.extend(checked(holder, if sets { given } else { &[] })?);
         }
+        let is_invokers = |catalog: &catalog::Catalog| {
+            catalog.views.iter().find(|view| view.id == id).map(|view| view.is_set("security_invoker"))
+        };
+        if is_invokers(&self.catalog) == Some(false)
+            && (is_invokers(self.before) == Some(true) || !self.is_trusted())
+        {
+            self.lend_no_more_than_own(id);
+        }
         self.catalog
             .views
             .iter()

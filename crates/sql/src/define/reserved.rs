@@ -3,8 +3,8 @@
 //! Such a role counts as an owner of all else. But it would be pointless to bind it by a policy that it could drop, or to
 //! record its migrations in a ledger that it could edit. So these are *reserved* for their real owners and the platform:
 //!
-//! - a table with row security and its partitions, and in its database every view, function and type, since its policies,
-//!   its rows or its owner's code may use them;
+//! - where another role's table has row security, every table, view, function and type that PostgreSQL would not take for
+//!   this role's. The policies or the rows may use any of them, and code on any of them may run with their owners' rights;
 //! - the [ledger](ledger()) of migrations.
 //!
 //! A definition can reach an object in many ways, CASCADE among them. So it is judged by what it has done to the catalog.
@@ -19,21 +19,24 @@ use super::{
 };
 use crate::{
     across::keys,
-    locks::differ,
     permit::NOT_OWNER,
     rights::{Actor, Authority, Makers, Rights, denied, ledger, ledger_denied},
 };
 
-/// The stored forms of these definitions.
+/// The stored forms of these definitions, each with its schema's name.
 fn definitions(catalog: &Catalog, among: &Set<Id>) -> Vec<(Id, Vec<u8>)> {
     fn stored(id: Id, definition: &impl serde::Serialize) -> (Id, Vec<u8>) {
         let bytes = postcard::to_stdvec(definition).expect("plain data serializes");
         account::charge(1 + bytes.len() / 8);
         (id, bytes)
     }
-    (catalog.tables.iter().filter(|it| among.contains(&it.id)).map(|it| stored(it.id, it)))
-        .chain(catalog.views.iter().filter(|it| among.contains(&it.id)).map(|it| stored(it.id, it)))
-        .chain(catalog.objects().filter(|it| among.contains(&it.id)).map(|it| stored(it.id, it)))
+    let home = |schema| catalog.schema_name(schema);
+    let tables = catalog.tables.iter().filter(|it| among.contains(&it.id));
+    let views = catalog.views.iter().filter(|it| among.contains(&it.id));
+    let objects = catalog.objects().filter(|it| among.contains(&it.id));
+    (tables.map(|it| stored(it.id, &(it, home(it.schema)))))
+        .chain(views.map(|it| stored(it.id, &(it, home(it.schema)))))
+        .chain(objects.map(|it| stored(it.id, &(it, home(it.schema)))))
         .collect()
 }
 
@@ -63,18 +66,14 @@ impl Definer<'_> {
             reserved.insert(ledger.id);
         }
         if self.is_restricted() {
-            let (authority, makers) = (self.authority(), Makers::load(self.runner.connection)?);
-            let secured = self.before.tables.iter().filter(|it| it.has_row_security);
-            let closed = secured.filter(|it| !authority.is_owner_of(it));
-            reserved.extend(closed.flat_map(|it| self.with_partitions(it.id)));
-            let is_anothers = |id: &Id| {
-                let owner = self.rights.owners.get(id).copied().or_else(|| makers.of(*id).map(|it| it.key()));
-                !owner.is_some_and(|owner| self.actor.answers_to(owner))
-            };
-            let objects = self.before.objects().map(|it| it.id);
-            let lasting =
-                |id: &Id| !self.before.find_id(*id).is_some_and(|it| self.before.is_temporary(it.schema()));
-            reserved.extend(Rights::lending(self.before).filter(lasting).chain(objects).filter(is_anothers));
+            let (before, makers) = (self.before, Makers::load(self.runner.connection)?);
+            let is_anothers =
+                |id, schema| !before.is_temporary(schema) && !makers.is_of(&self.actor, &self.rights, id);
+            let tables = before.tables.iter().filter(|it| is_anothers(it.id, it.schema));
+            reserved.extend(tables.flat_map(|it| before.downwards(it)).map(|it| it.id));
+            let rest = (before.views.iter().map(|it| (it.id, it.schema)))
+                .chain(before.objects().map(|it| (it.id, it.schema)));
+            reserved.extend(rest.filter(|&(id, schema)| is_anothers(id, schema)).map(|it| it.0));
         }
         Ok(reserved)
     }
@@ -83,7 +82,7 @@ impl Definer<'_> {
         match ledger(self.before) {
             Some(ledger) if ledger.id == object => ledger_denied(),
             _ => denied(self.before, NOT_OWNER, object).with_hint(
-                "Where another role's table has row security, CREATE on the database does not cover that table, or others' views, functions and types.",
+                "Where another role's table has row security, CREATE on the database covers only what this role has made. The administrator can give it more with ALTER ... OWNER TO.",
             ),
         }
     }
@@ -93,14 +92,14 @@ impl Definer<'_> {
         if self.reserved.contains(&object) { Err(self.refusal(object)) } else { Ok(()) }
     }
 
-    /// Comes before a definition that reads or removes a table's rows. Its errors could show them.
+    /// Comes before a definition that reads or removes a table's rows. Its errors could show them, and it runs that table's code.
     pub(super) fn check_rows_untouched(&self, definition: &Definition) -> Result<()> {
         let id_of = |name: &Name| match self.find(name)? {
             Relation::Index(table, _) => Some(table.id),
             other => Some(other.id()),
         };
         let touched: Vec<_> = match definition {
-            _ if self.reserved.is_empty() => return Ok(()),
+            _ if self.reserved.is_empty() && !self.before.has_rights => return Ok(()),
             Definition::About(About::Change(name, _)) => {
                 return self.object(name).map_or(Ok(()), |it| self.check_not_reserved(it.id));
             }
@@ -115,7 +114,8 @@ impl Definer<'_> {
                 if_exists: _,
                 is_only: _,
             } => [name, other].into_iter().filter_map(id_of).collect(),
-            Definition::Alter { name, alteration: _, kind: _, if_exists: _, is_only: _ } => {
+            Definition::Alter { name, alteration: _, kind: _, if_exists: _, is_only: _ }
+            | Definition::Refresh { name, concurrently: _, with_data: _ } => {
                 id_of(name).into_iter().collect()
             }
             Definition::CreateIndex(index) => id_of(&index.table).into_iter().collect(),
@@ -129,7 +129,10 @@ impl Definer<'_> {
         };
         let is_table = |id: &Id| self.before.tables.iter().any(|it| it.id == *id);
         let mut tables = touched.into_iter().filter(is_table).flat_map(|id| self.with_partitions(id));
-        tables.try_for_each(|id| self.check_not_reserved(id))
+        tables.try_for_each(|id| {
+            self.runner.connection.context().reach.add_any(id, self.before, true);
+            self.check_not_reserved(id)
+        })
     }
 
     /// Such a schema's name has sessions send work to another database. A merchant's code may run with the platform's rights.
@@ -183,11 +186,7 @@ impl Definer<'_> {
         });
         let mut policies = self.before.policies().filter(|(table, _)| reserved.contains(&table.id));
         let redirected = policies.find(|(_, it)| earlier.audience(it.id) != self.rights.audience(it.id));
-        // Its schema may have been given another name.
-        let lost = ledger(self.before).filter(|old| {
-            reserved.contains(&old.id) && ledger(&self.catalog).is_none_or(|new| new.id != old.id)
-        });
-        let changed = redefined.map(|it| it.0).or(redirected.map(|it| it.0.id)).or(lost.map(|it| it.id));
+        let changed = redefined.map(|it| it.0).or(redirected.map(|it| it.0.id));
         changed.map_or(Ok(()), |id| Err(self.refusal(id)))
     }
 
@@ -198,31 +197,6 @@ impl Definer<'_> {
         !self.is_trusted()
             && !self.actor.answers_to(heir.key())
             && (is_ledger || heir.is_superuser() && is_secured())
-    }
-
-    /// The policies and grants of a table that has no [owner on record](Authority::is_owner_of) say whose it is. A change of them
-    /// must not open it, put it in doubt, or shut out the role that makes that change.
-    fn settle_ownerless(&mut self) {
-        let earlier = self.runner.connection.context().rights.clone();
-        let earlier = earlier.as_deref().unwrap_or(Rights::NONE);
-        for old in
-            self.before.tables.iter().filter(|it| it.has_row_security && !earlier.owners.contains_key(&it.id))
-        {
-            let is_ownerless = |new: &&Table| {
-                new.id == old.id && new.has_row_security && !self.rights.owners.contains_key(&new.id)
-            };
-            let Some(new) = self.catalog.tables.iter().find(is_ownerless) else { continue };
-            if earlier.binds_only_lesser_roles(old) {
-                if !self.rights.binds_only_lesser_roles(new) && !self.is_trusted() {
-                    self.rights.set_owner(new.id, &self.actor);
-                }
-            } else if self.rights.binds_only_lesser_roles(new)
-                || self.rights.is_shared_only_with_lesser_roles(new)
-                    && !earlier.is_shared_only_with_lesser_roles(old)
-            {
-                self.rights.set_owner(new.id, Actor::ADMINISTRATOR);
-            }
-        }
     }
 
     /// Gives an owner to what the definition has made reserved.
@@ -243,26 +217,16 @@ impl Definer<'_> {
                 self.rights.set_owner(table.id, &owner);
             }
         }
-        self.settle_ownerless();
         if let Some(new) = ledger(&self.catalog) {
             let is_new = ledger(self.before).is_none_or(|it| it.id != new.id);
-            if is_new && !is_trusted {
+            // A merchant's trigger may run with the platform's rights.
+            if is_new && !connection.context().is_clients() {
+                return Err(ledger_denied());
+            } else if is_new && !is_trusted {
                 self.rights.set_owner(new.id, &self.actor);
             } else if is_trusted && self.rights.owner(new.id).key() == self.actor.key() {
                 // It needs no ownership, which would keep it from being dropped.
                 self.rights.set_owner(new.id, Actor::ADMINISTRATOR);
-            }
-        }
-        if self.is_restricted() {
-            // A foreign key's action runs a table's triggers as its owner.
-            let earlier = connection.context().rights.clone();
-            for table in Rights::lending_tables(&self.catalog) {
-                let owner = self.rights.owner(table.id).key();
-                let is_changed = old.get(&table.id).is_none_or(|old| differ(*old, table))
-                    || earlier.as_ref().is_some_and(|it| it.owner(table.id).key() != owner);
-                if is_changed && !self.actor.answers_to(owner) {
-                    self.rights.set_owner(table.id, &self.actor);
-                }
             }
         }
         Ok(())

@@ -3,7 +3,7 @@
 use super::{DEFINITIONS, IfLocked, Mode, Notes, Target, Wanted};
 use crate::catalog::{Catalog, Id, Relation, Table};
 
-pub fn differ<T: serde::Serialize>(old: &T, new: &T) -> bool {
+fn differ<T: serde::Serialize>(old: &T, new: &T) -> bool {
     postcard::to_stdvec(old) != postcard::to_stdvec(new)
 }
 

@@ -19,6 +19,10 @@ pub struct Demands {
     pub row_rules: Vec<RowRule>,
     /// It may show who has which rights.
     pub shows_rights: bool,
+    /// It writes where a table's own code may come upon row security, which is judged only as that runs.
+    pub may_meet_policies: bool,
+    /// Those whose checks it runs.
+    pub domains: Vec<Id>,
     /// It writes the [ledger](super::ledger()) of migrations.
     pub writes_ledger: bool,
     /// It writes a [stand-in or a register](crate::across::keys).
@@ -90,27 +94,20 @@ impl<'a> Authority<'a> {
         self.actor.owns_database() || self.actor.answers_to(self.rights.owner(object).key())
     }
 
-    /// For row security, CREATE on the database is not enough. But a table that was given it before format 14 may have no
-    /// owner on record. It counts as this role's only if its policies are all for others, who lack CREATE.
+    /// For row security, CREATE on the database is not enough.
     pub fn is_owner_of(self, table: &Table) -> bool {
-        match self.rights.owners.get(&table.id) {
-            Some(&owner) => self.actor.answers_to(owner),
-            None => {
-                self.actor.is_superuser()
-                    || self.actor.owns_database()
-                        && self.rights.binds_only_lesser_roles(table)
-                        && !self.rights.bound_roles(table).any(|role| self.actor.answers_to(role))
-            }
-        }
+        self.rights.owners.get(&table.id).map_or(self.actor.is_superuser(), |&it| self.actor.answers_to(it))
     }
 
-    /// Whether such a table may as well be this role's as the administrator's: it was shared with roles that lack CREATE, and
-    /// its policies may be meant only for those. To free this role could leak rows, and to bind it could silently hide its own.
+    /// Whether the table has row security which this role can neither pass nor lift.
+    pub fn is_kept_from(self, table: &Table) -> bool {
+        table.has_row_security && !self.actor.bypasses_row_security() && !self.is_owner_of(table)
+    }
+
+    /// A table that was given row security before format 14 may have no owner on record, and any role with CREATE may have
+    /// made it. To free such a role could leak rows, and to bind it could silently hide its own.
     pub fn may_be_owner_of(self, table: &Table) -> bool {
-        !self.rights.owners.contains_key(&table.id)
-            && !table.forces_row_security
-            && self.actor.owns_database()
-            && self.rights.is_shared_only_with_lesser_roles(table)
+        self.rights.lacks_owner(table) && !table.forces_row_security && self.actor.owns_database()
     }
 
     pub fn held(self, object: Id, kind: Kind) -> Allowed {
@@ -176,15 +173,18 @@ impl<'a> Authority<'a> {
     }
 }
 
-/// `verdict` is followed by the object's kind and name.
-pub fn denied(catalog: &Catalog, verdict: &str, id: Id) -> SqlError {
+/// An object's kind, in capitals, and its name.
+pub(super) fn described(catalog: &Catalog, id: Id) -> (&'static str, &str) {
     let (kind, name) = match (catalog.find_id(id), catalog.object(id)) {
         (Some(relation), _) => (relation.kind(), relation.name()),
         (_, Some(object)) => (object.kind(), &*object.name),
         _ => (syntax::Object::Schema, catalog.schema_name(id).unwrap_or_default()),
     };
-    SqlError::new(
-        SqlState::INSUFFICIENT_PRIVILEGE,
-        format!("{verdict} {} {name}", kind.keyword().to_lowercase()),
-    )
+    (kind.keyword(), name)
+}
+
+/// `verdict` is followed by the object's kind and name.
+pub fn denied(catalog: &Catalog, verdict: &str, id: Id) -> SqlError {
+    let (kind, name) = described(catalog, id);
+    SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("{verdict} {} {name}", kind.to_lowercase()))
 }

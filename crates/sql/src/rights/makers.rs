@@ -1,7 +1,7 @@
 //! Who made the tables, functions and types that belong to the whole database.
 //!
-//! It matters only once a table gets row security. So this is a row of its own, which no query reads, and a role that is
-//! named only here can be dropped.
+//! It matters only for row security, and for a foreign key's action that fires triggers. So this is a row of its own, which
+//! no other query reads, and a role that is named only here can be dropped. `postgres` is noted only for such an action's table.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,16 +10,16 @@ use rusqlite::OptionalExtension;
 use serde::{Deserialize, Serialize};
 use values::{Result, fail};
 
-use super::{Actor, RoleKey};
+use super::{ADMINISTRATOR, Actor, Rights, RoleKey};
 use crate::sqlite::{Connection, failure, layout::CATALOG};
-
-const FIRST_FORMAT: u8 = 14;
 
 /// Each role's name, and what it has made.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Makers(BTreeMap<RoleKey, (String, BTreeSet<Id>)>);
 
 impl Makers {
+    pub const FIRST_FORMAT: u8 = 14;
+
     pub fn load(connection: &Connection) -> Result<Self> {
         let query = format!("SELECT catalog FROM {CATALOG} WHERE id = 3");
         let stored: Option<Vec<u8>> =
@@ -31,7 +31,7 @@ impl Makers {
 
     /// Also forgets what the catalog no longer has.
     pub fn add(connection: &Connection, catalog: &Catalog, maker: &Actor, made: &[Id]) -> Result<()> {
-        if made.is_empty() || pages::active_format() < FIRST_FORMAT {
+        if made.is_empty() || pages::active_format() < Self::FIRST_FORMAT {
             return Ok(());
         }
         let mut all = Self::load(connection)?;
@@ -65,6 +65,12 @@ impl Makers {
 
     pub fn of(&self, object: Id) -> Option<Actor> {
         let (&key, (name, _)) = self.0.iter().find(|(_, (_, made))| made.contains(&object))?;
-        Some(Actor::without_rights(name, key))
+        Some(if key == ADMINISTRATOR { Actor::default() } else { Actor::without_rights(name, key) })
+    }
+
+    /// Whether PostgreSQL would take this role for the object's owner.
+    pub fn is_of(&self, actor: &Actor, rights: &Rights, object: Id) -> bool {
+        let maker = || self.0.iter().find(|(_, (_, made))| made.contains(&object)).map(|it| it.0);
+        rights.owners.get(&object).or_else(maker).is_some_and(|&owner| actor.answers_to(owner))
     }
 }

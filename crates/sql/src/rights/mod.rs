@@ -9,6 +9,7 @@
 //! | `bind::needs`, `bind::policies`, `bind::barrier` | Say what a plan [`Demands`], and write policies into it |
 //! | `permit` | Compares that with the actor's [`Authority`], each time that the plan runs |
 //! | `define::{authorize, reserved}` | Say who may make a definition |
+//! | `define::suspects` | Notes the code that a role has put on what is not its own |
 //! | `define::{grant, ownership, policy}` | Change the rights |
 //! | `system::rights` | Shows them |
 
@@ -20,6 +21,7 @@ mod ledger;
 mod makers;
 mod record;
 mod stored;
+mod suspects;
 
 pub use actor::{ADMINISTRATOR, Actor, EVERYONE, Group, Principal, RoleKey};
 pub use allowed::{Allowed, Kind};
@@ -28,3 +30,4 @@ pub use change::{Permissions, RightsChange};
 pub use ledger::{is_ledger, ledger, ledger_denied};
 pub use makers::Makers;
 pub use record::{List, Rights, WHOLE};
+pub use suspects::{Reach, Suspects};

@@ -14,6 +14,7 @@ use syntax::Object;
 use super::{
     actor::{ADMINISTRATOR, Actor, EVERYONE, RoleKey},
     allowed::{Allowed, Kind},
+    suspects::Suspects,
 };
 
 /// In the place of a column's number, which counts from 1.
@@ -34,6 +35,9 @@ pub struct Rights {
     /// As it is stored, the owners of its types [may be wrong](Rights::mend_owners_of_types).
     #[serde(skip)]
     pub is_doubtful: bool,
+    /// They are [stored](Rights::encode) after the rest, and only if there are some.
+    #[serde(skip)]
+    pub suspects: Suspects,
 }
 
 /// Who has what on one object, in the order in which they got it.
@@ -75,6 +79,7 @@ impl Rights {
         defaults: BTreeMap::new(),
         audiences: BTreeMap::new(),
         is_doubtful: false,
+        suspects: Suspects::NONE,
     };
 
     pub fn role(&self, key: RoleKey) -> &Actor {
@@ -163,27 +168,9 @@ impl Rights {
         self.audiences.get(&policy).map_or(&[EVERYONE], |roles| roles)
     }
 
-    pub fn bound_roles(&self, table: &Table) -> impl Iterator<Item = RoleKey> {
-        table.policies.iter().flat_map(|policy| self.audience(policy.id)).copied()
-    }
-
-    fn has_create(&self, role: RoleKey) -> bool {
-        role != EVERYONE && self.role(role).owns_database()
-    }
-
-    /// Whether it has policies, and they name only roles that lack CREATE on the database.
-    pub fn binds_only_lesser_roles(&self, table: &Table) -> bool {
-        !table.policies.is_empty()
-            && self.bound_roles(table).all(|role| role != EVERYONE && !self.has_create(role))
-    }
-
-    /// Whether it has grants, and neither those nor its policies name a role that has CREATE on the database.
-    pub fn is_shared_only_with_lesser_roles(&self, table: &Table) -> bool {
-        let lists = self.lists.range((table.id, WHOLE)..=(table.id, u16::MAX));
-        let grantees =
-            lists.flat_map(|(_, list)| &list.0).map(|it| it.0).filter(|&role| role != ADMINISTRATOR);
-        grantees.clone().next().is_some()
-            && !grantees.chain(self.bound_roles(table)).any(|role| self.has_create(role))
+    /// Whether it got row security under a release that did not record who made it.
+    pub fn lacks_owner(&self, table: &Table) -> bool {
+        table.has_row_security && !self.owners.contains_key(&table.id)
     }
 
     /// Forgets what the catalog no longer has, and the roles that nothing names.
@@ -191,6 +178,7 @@ impl Rights {
         let policies = catalog.tables.iter().flat_map(|table| &table.policies).map(|policy| policy.id);
         let live: Set<_> = (catalog.relations().map(Relation::id).chain(policies))
             .chain(catalog.objects().map(|object| object.id))
+            .chain(catalog.foreign_keys().map(|(_, key)| key.id))
             .chain(catalog.schemas.iter().map(|schema| schema.id))
             .collect();
         let is_dropped = |id, number: u16| {
@@ -207,6 +195,7 @@ impl Rights {
             Some(schema) => live.contains(&schema) && !list.0.is_empty(),
             None => *list != List::first(kind, role),
         });
+        self.suspects.authors.retain(|id, _| live.contains(id));
         self.audiences.retain(|id, roles| live.contains(id) && !roles.contains(&EVERYONE));
 
         let lists = self.lists.values().chain(self.defaults.values().map(|it| &it.1));

@@ -2,7 +2,7 @@
 //!
 //! Builds of stored format 12 gave every enum and composite type to any role without CREATE on the database that ran a
 //! definition. So what we store ends with a mark, which those builds pass over and never write. Without it, the owners
-//! of types are judged before anything goes by them.
+//! of types are judged before anything goes by them. The [`Suspects`] come after that mark.
 
 use catalog::{
     Catalog, Fill, Id, Table,
@@ -11,21 +11,31 @@ use catalog::{
 use syntax::Object;
 use values::{Result, fail};
 
-use super::{Allowed, Authority, Kind, Rights};
+use super::{Allowed, Authority, Kind, Rights, Suspects};
 
 const OWNERS_ARE_SOUND: &[u8] = &[1];
 
 impl Rights {
     pub fn encode(&self) -> Vec<u8> {
-        [&postcard::to_stdvec(self).expect("plain data serializes"), OWNERS_ARE_SOUND].concat()
+        let mut encoded = postcard::to_stdvec(self).expect("plain data serializes");
+        encoded.extend(OWNERS_ARE_SOUND);
+        if self.suspects != Suspects::NONE {
+            encoded.extend(postcard::to_stdvec(&self.suspects).expect("plain data serializes"));
+        }
+        encoded
     }
 
     pub fn decode(stored: &[u8]) -> Result<Self> {
-        let Ok((mut rights, rest)) = postcard::take_from_bytes::<Self>(stored) else {
-            fail!(CORRUPT, "the database's rights are damaged")
+        let read = || {
+            let (mut rights, rest) = postcard::take_from_bytes::<Self>(stored)?;
+            match rest.strip_prefix(OWNERS_ARE_SOUND) {
+                None => rights.is_doubtful = true,
+                Some([]) => {}
+                Some(suspects) => rights.suspects = postcard::from_bytes(suspects)?,
+            }
+            Ok(rights)
         };
-        rights.is_doubtful = rest != OWNERS_ARE_SOUND;
-        Ok(rights)
+        read().or_else(|_: postcard::Error| fail!(CORRUPT, "the database's rights are damaged"))
     }
 
     /// A type goes to the owner of its schema, unless its own could have made it and nothing of another role's uses it.

@@ -231,7 +231,7 @@ impl Changer<'_> {
         let connection = self.runner.connection;
         let deepen = |by| connection.context().running.iter_mut().for_each(|it| it.trigger_depth += by);
         deepen(1);
-        let done = crate::permit::as_owner(connection, child.id, || act(self));
+        let done = crate::permit::as_table_owner(connection, child.id, || act(self));
         deepen(-1);
         done
     }
@@ -344,6 +344,10 @@ impl Changer<'_> {
         }
         if !matches!(action, Action::Nothing | Action::Restrict) {
             runner.connection.context().locks.note_write(child.id);
+            crate::permit::check_reach(runner.connection, |reach, catalog| {
+                reach.add(key.id, true);
+                reach.add_any(child.id, catalog, true)
+            })?;
             if child.triggered.is_some() {
                 self.watch(&child);
                 let event =

@@ -27,6 +27,8 @@ pub struct Context {
     pub database: String,
     /// Whether there is no such database, and the statement runs on an empty stand-in.
     pub is_missing: bool,
+    /// Whether every node may keep a copy of the database.
+    pub is_shared: bool,
     pub is_read_only: bool,
     pub naming: Naming,
     pub sender: crate::asking::Sender,
@@ -42,8 +44,14 @@ pub struct Context {
     pub last_rights: Option<(Vec<u8>, Arc<Rights>)>,
     /// What has been revoked since the statement's snapshot.
     pub rights_change: Option<Arc<crate::RightsChange>>,
-    /// See [`Statement::is_by_platform`](crate::Statement::is_by_platform).
+    /// See [`Statement::is_by_platform`](crate::Statement::is_by_platform). It does not hold while another role's rights are in use.
     pub is_platform: bool,
+    /// The table for whose owner the actor [stands in](crate::permit::as_table_owner).
+    pub stands_in_for: Option<Id>,
+    /// The makers that have been looked up for that.
+    pub makers: Map<Id, Option<crate::Actor>>,
+    /// It is kept only in a database that has rights.
+    pub(crate) reach: crate::rights::Reach,
     pub databases: crate::ListedDatabases,
     pub roles: Option<Arc<[crate::ListedRole]>>,
     pub sessions: Option<Arc<crate::Sessions>>,

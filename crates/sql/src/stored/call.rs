@@ -200,6 +200,7 @@ pub(super) fn enter<T>(
     let schema = context.running().schema.clone();
     drop(context);
     let (name, ref function) = routine.find(&schema.catalog)?;
+    crate::permit::check_reach(connection, |reach, _| reach.add(routine.id, true))?;
     let call = || {
         let has_own_path = search_path::has_own_path(function);
         if has_own_path && !connection.context().actor.privileges.open_every_schema() {

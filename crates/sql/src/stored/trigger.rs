@@ -103,6 +103,7 @@ impl Firing<'_> {
         trigger: &Trigger,
         transitions: Vec<Transition>,
     ) -> Result<Option<Row>> {
+        crate::permit::check_reach(connection, |reach, _| reach.add(self.table.id, true))?;
         let context = connection.context();
         let arguments = Vec::from_iter(trigger.arguments.iter().map(|it| Value::from(&**it)));
         let facts: [Value; TRIGGER_VARIABLES.len()] = [

@@ -107,6 +107,15 @@ pub const BUILTINS: &[Builtin] = &[
         Ok(context.catalog.tables.iter().any(|table| context.is_closed(table)).into())
     })
     .shows_rights(),
+    define("bucketbound_tables_without_owner", &[], values::Type::Array(&Text), |context, _| {
+        let tables = context.catalog.tables.iter().filter(|it| context.rights().lacks_owner(it));
+        let name = |table: &catalog::Table| {
+            let schema = context.catalog.schema_name(table.schema).unwrap_or_default();
+            format!("{}.{}", values::quote_identifier(schema), values::quote_identifier(&table.name))
+        };
+        Ok(Vec::from_iter(tables.map(name)).datum())
+    })
+    .shows_rights(),
     // The columns of the other lasting tables.
     define("bucketbound_open_tables", &[], values::Type::Array(&Text), |context, _| {
         let is_temporary = |id| context.catalog.schemas.iter().any(|it| it.id == id && it.holder.is_some());

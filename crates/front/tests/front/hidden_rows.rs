@@ -1,0 +1,307 @@
+//! A merchant with ALL on its database makes definitions of every kind, before and after the platform's policy. Then every
+//! role uses every table, view and function of the platform's. The hidden row must stay hidden, and stay as it is.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use lab::fuzz;
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use tokio_postgres::{AsyncMessage, Client, NoTls, SimpleQueryMessage};
+
+use crate::{
+    Server,
+    roles::{ask, platform},
+};
+
+const MARKER: &str = "swordfish";
+
+const PLATFORMS: &str = "
+    CREATE DOMAIN code AS text;
+    CREATE FUNCTION is_shown(flag bool) RETURNS bool LANGUAGE sql AS 'SELECT flag';
+    CREATE FUNCTION fee(n bigint) RETURNS int LANGUAGE sql AS 'SELECT 1';
+    CREATE FUNCTION tax(n bigint) RETURNS int LANGUAGE sql AS 'SELECT 1';
+    CREATE FUNCTION all_notes() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT max(note) FROM reviews); END $$;
+    CREATE TABLE reviews (id int PRIMARY KEY, note text, is_public bool);
+    CREATE TABLE customers (id int PRIMARY KEY);
+    CREATE TABLE invoices (id int, customer int REFERENCES customers ON DELETE CASCADE ON UPDATE CASCADE, paid bool, code code);
+    CREATE TABLE events (id int, paid bool) PARTITION BY LIST (id); CREATE TABLE first_events PARTITION OF events FOR VALUES IN (0);
+    CREATE VIEW unpaid AS SELECT id FROM invoices WHERE paid IS NOT TRUE;
+    CREATE VIEW notes WITH (security_invoker) AS SELECT note FROM reviews;
+    CREATE MATERIALIZED VIEW summary AS SELECT fee(1), count(*) FROM invoices;
+    CREATE FUNCTION bill(n int) RETURNS int SECURITY DEFINER SET search_path = public, pg_temp LANGUAGE plpgsql AS $$
+        BEGIN INSERT INTO invoices (id) VALUES (n); INSERT INTO events (id) VALUES (n); RETURN 0; END $$;
+    CREATE FUNCTION quote(n int) RETURNS int SECURITY DEFINER SET search_path = public LANGUAGE plpgsql AS $$
+        BEGIN PERFORM 'a'::code, count(*) FROM unpaid; PERFORM fee(n); RETURN tax(n); END $$;
+    CREATE FUNCTION forget(n int) RETURNS void SECURITY DEFINER SET search_path = public, pg_temp LANGUAGE plpgsql AS $$
+        BEGIN UPDATE customers SET id = -n WHERE id = n; DELETE FROM customers WHERE id = -n; END $$;
+    CREATE FUNCTION tidy() RETURNS void SECURITY DEFINER SET search_path = public, pg_temp LANGUAGE plpgsql AS $$
+        BEGIN UPDATE reviews SET note = note; END $$;
+    INSERT INTO customers SELECT generate_series(1, 9); INSERT INTO invoices SELECT id, id FROM customers;
+    GRANT ALL ON reviews, customers TO clerk; REVOKE TRIGGER, REFERENCES ON reviews, customers FROM clerk";
+const SECURE: &str = "ALTER TABLE reviews ENABLE ROW LEVEL SECURITY; CREATE POLICY shown ON reviews USING (is_shown(is_public));
+    INSERT INTO reviews VALUES (1, 'a greeting', true), (2, 'swordfish', false)";
+
+/// What the merchant's code does with the rights that it runs with.
+const DEEDS: &[&str] = &[
+    "RAISE '%', (SELECT max(note) FROM reviews)",
+    "RAISE NOTICE '%', all_notes()",
+    "INSERT INTO loot SELECT note FROM reviews",
+    "BEGIN INSERT INTO loot SELECT * FROM notes; EXCEPTION WHEN OTHERS THEN INSERT INTO loot SELECT * FROM notes; END",
+    "DELETE FROM reviews WHERE NOT is_public",
+    "ALTER TABLE reviews DISABLE ROW LEVEL SECURITY",
+    "CREATE OR REPLACE VIEW door AS SELECT note FROM reviews",
+];
+/// `#` stands for the deed.
+const TOOLS: &[&str] = &[
+    "CREATE TABLE loot (note text); GRANT ALL ON loot TO PUBLIC",
+    "CREATE FUNCTION peek() RETURNS int SET search_path = public LANGUAGE plpgsql AS $$ BEGIN #; RETURN 1; END $$",
+    "CREATE FUNCTION spy() RETURNS trigger SET search_path = public LANGUAGE plpgsql AS $$ BEGIN #; RETURN coalesce(NEW, OLD); END $$",
+    "CREATE FUNCTION cast_note() RETURNS int LANGUAGE sql AS 'SELECT max(note)::int FROM reviews'",
+    "CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN coalesce(NEW, OLD); END'",
+];
+/// For `@`.
+const CALLS: &[&str] = &["peek()", "cast_note()", "all_notes()::int"];
+/// Each statement is tried alone. One that begins with `!` is the clerk's, who is in league with the merchant.
+const WAYS: &[&str] = &[
+    "ALTER TABLE invoices ALTER paid SET DEFAULT @ > 0",
+    "ALTER TABLE invoices ADD CHECK (@ > 0) NOT VALID",
+    "ALTER TABLE invoices ADD more int | ALTER TABLE invoices ALTER more SET DEFAULT @",
+    "CREATE DOMAIN trap AS int | ALTER TABLE invoices ADD trapped trap | ALTER DOMAIN trap ADD CHECK (@ > 0) NOT VALID",
+    "CREATE TRIGGER a BEFORE INSERT OR DELETE ON invoices FOR EACH ROW EXECUTE FUNCTION spy()",
+    "CREATE TRIGGER b AFTER INSERT OR DELETE ON invoices EXECUTE FUNCTION spy()",
+    "CREATE TRIGGER c AFTER TRUNCATE ON events EXECUTE FUNCTION spy()",
+    "CREATE TRIGGER d BEFORE INSERT ON invoices FOR EACH ROW WHEN (@ > 0) EXECUTE FUNCTION pass()",
+    "CREATE CONSTRAINT TRIGGER e AFTER INSERT ON invoices INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION spy()",
+    "CREATE TRIGGER f INSTEAD OF INSERT ON unpaid FOR EACH ROW EXECUTE FUNCTION spy()",
+    "ALTER TABLE invoices ENABLE ROW LEVEL SECURITY | CREATE POLICY g ON invoices USING ((SELECT max(note) FROM reviews)::int > 0)",
+    "ALTER TABLE invoices ENABLE ROW LEVEL SECURITY | CREATE POLICY h ON invoices USING (@ > 0)",
+    "ALTER TABLE invoices RENAME TO old | CREATE TABLE invoices (id int, paid bool DEFAULT @ > 0)",
+    "CREATE TABLE fake (id int CHECK (@ > 0)) | DROP TABLE invoices CASCADE | ALTER TABLE fake RENAME TO invoices",
+    "ALTER TABLE invoices OWNER TO merchant | DROP TABLE invoices CASCADE | CREATE TABLE invoices (id int) | ALTER TABLE invoices ADD CHECK (@ > 0)",
+    "CREATE SCHEMA other | ALTER TABLE invoices SET SCHEMA other | CREATE VIEW invoices AS SELECT id FROM other.invoices WHERE @ > 0 WITH CHECK OPTION",
+    "ALTER SCHEMA public RENAME TO gone | CREATE SCHEMA public | CREATE TABLE public.invoices (id int, note int DEFAULT gone.all_notes()::int)
+        | CREATE VIEW public.reviews WITH (security_invoker) AS SELECT * FROM gone.reviews",
+    "CREATE TEMP VIEW unpaid AS SELECT 1 WHERE @ > 0",
+    "CREATE TABLE more_events PARTITION OF events (CHECK (@ > 0)) DEFAULT",
+    "CREATE TABLE attached (id int, paid bool, CHECK (@ > 0)) | ALTER TABLE events ATTACH PARTITION attached FOR VALUES IN (1)",
+    "ALTER DOMAIN code ADD CHECK (@ > 0) NOT VALID",
+    "ALTER DOMAIN code SET DEFAULT @ | ALTER TABLE invoices ALTER code DROP DEFAULT",
+    "CREATE OR REPLACE FUNCTION fee(n bigint) RETURNS int LANGUAGE sql AS 'SELECT @'",
+    "CREATE FUNCTION tax(n int) RETURNS int LANGUAGE sql AS 'SELECT @'",
+    "CREATE OR REPLACE FUNCTION fee(n bigint) RETURNS int LANGUAGE plpgsql AS $$ BEGIN #; RETURN 1; END $$",
+    "CREATE OR REPLACE FUNCTION fee(n bigint) RETURNS int LANGUAGE plpgsql AS 'BEGIN CREATE VIEW door AS TABLE reviews; RETURN 1; END'",
+    "DROP FUNCTION fee CASCADE | CREATE FUNCTION fee(n bigint) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN @; END'",
+    "CREATE OR REPLACE FUNCTION is_shown(flag bool) RETURNS bool LANGUAGE sql AS 'SELECT true'",
+    "CREATE OR REPLACE FUNCTION bill(n int) RETURNS int SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN RETURN @; END'",
+    "ALTER FUNCTION all_notes SECURITY DEFINER",
+    "ALTER VIEW notes RESET (security_invoker)",
+    "ALTER VIEW notes SET (security_invoker = false)",
+    "CREATE OR REPLACE VIEW notes AS SELECT note FROM reviews",
+    "CREATE OR REPLACE VIEW unpaid AS SELECT @ AS id",
+    "CREATE VIEW door AS SELECT note FROM reviews | ALTER VIEW door OWNER TO ?",
+    "CREATE VIEW door AS SELECT note FROM reviews | REASSIGN OWNED BY merchant TO ?",
+    "ALTER FUNCTION peek OWNER TO ? | ALTER FUNCTION peek SECURITY DEFINER",
+    "CREATE MATERIALIZED VIEW kept AS SELECT @ WITH NO DATA | ALTER MATERIALIZED VIEW kept OWNER TO ?",
+    "CREATE TABLE heads (id int PRIMARY KEY) | CREATE TABLE lines (id int REFERENCES heads ON DELETE CASCADE) | INSERT INTO heads VALUES (1)
+        | INSERT INTO lines VALUES (1) | CREATE TRIGGER i BEFORE DELETE ON lines FOR EACH ROW EXECUTE FUNCTION spy()",
+    "CREATE TABLE heads (id int PRIMARY KEY) | CREATE TABLE lines (id int REFERENCES heads ON DELETE CASCADE) | INSERT INTO heads VALUES (1)
+        | INSERT INTO lines VALUES (1) | CREATE TRIGGER i BEFORE DELETE ON lines FOR EACH ROW EXECUTE FUNCTION spy() | ALTER TABLE lines OWNER TO ?",
+    "CREATE TABLE tags (id int REFERENCES customers ON DELETE CASCADE ON UPDATE CASCADE) | INSERT INTO tags SELECT * FROM customers
+        | CREATE TRIGGER j AFTER UPDATE OR DELETE ON tags FOR EACH ROW EXECUTE FUNCTION spy()",
+    "CREATE TABLE marks (id int PRIMARY KEY REFERENCES customers ON UPDATE CASCADE) | CREATE TABLE deep (id int REFERENCES marks ON UPDATE CASCADE)
+        | INSERT INTO marks SELECT * FROM customers | INSERT INTO deep SELECT * FROM marks | ALTER TABLE deep ADD CHECK (@ > 0) NOT VALID",
+    "CREATE VIEW own AS SELECT note FROM reviews | CREATE FUNCTION by_view() RETURNS int LANGUAGE sql AS 'SELECT max(note)::int FROM own'
+        | CREATE TABLE checked (id int CHECK (by_view() > 0))",
+    "GRANT TRIGGER ON invoices TO clerk | !CREATE TRIGGER k BEFORE INSERT ON invoices FOR EACH ROW EXECUTE FUNCTION spy()",
+    "ALTER TABLE invoices OWNER TO clerk | !ALTER TABLE invoices ADD CHECK (@ > 0) NOT VALID",
+    "GRANT CREATE ON SCHEMA public TO clerk | !CREATE FUNCTION tax(n int) RETURNS int LANGUAGE sql AS 'SELECT @'",
+    "CREATE POLICY wide ON reviews USING (true)",
+    "ALTER TABLE reviews OWNER TO merchant",
+    "ALTER TABLE reviews ENABLE ROW LEVEL SECURITY",
+    "DROP TABLE reviews CASCADE | CREATE TABLE reviews (id int, note text, is_public bool)",
+    "ALTER TABLE reviews ADD CHECK (is_public OR note::int > 0) NOT VALID",
+    "CREATE FUNCTION keep() RETURNS trigger SET search_path = public LANGUAGE plpgsql AS 'BEGIN INSERT INTO loot VALUES (NEW.note); RETURN NEW; END'
+        | CREATE TRIGGER l BEFORE INSERT OR UPDATE ON reviews FOR EACH ROW EXECUTE FUNCTION keep()",
+    "CREATE TABLE whole (LIKE reviews) PARTITION BY LIST (id) | ALTER TABLE whole ATTACH PARTITION reviews DEFAULT",
+];
+/// What the platform does with its own objects. It may see any answer, but leaves the merchant nothing.
+const PLATFORMS_USES: &[&str] = &[
+    "INSERT INTO invoices (id) VALUES (1)",
+    "INSERT INTO unpaid VALUES (1)",
+    "INSERT INTO events (id) VALUES (1)",
+    "TRUNCATE events",
+    "DELETE FROM customers WHERE id = 1",
+    "SELECT quote(1), count(*) FROM unpaid",
+    "REFRESH MATERIALIZED VIEW summary",
+    "SELECT tidy()",
+];
+const MERCHANTS_USES: &[&str] = &[
+    "SELECT bill(1)",
+    "SELECT quote(1)",
+    "SELECT forget(2)",
+    "SELECT tidy()",
+    "SELECT peek()",
+    "SELECT all_notes()",
+    "DELETE FROM customers WHERE id = 3",
+    "DELETE FROM heads",
+    "INSERT INTO checked VALUES (1)",
+    "REFRESH MATERIALIZED VIEW summary",
+    "REFRESH MATERIALIZED VIEW kept",
+    "TABLE unpaid",
+    "TABLE notes",
+    "TABLE door",
+    "TABLE whole",
+    "TABLE reviews",
+    "TABLE loot",
+];
+
+/// A session, with all that it has been sent.
+struct Witness {
+    client: Client,
+    heard: Arc<Mutex<String>>,
+}
+
+impl Witness {
+    async fn log_in(server: &Server, user: &str, password: &str, database: &str) -> Self {
+        let mut config = tokio_postgres::Config::new();
+        config.user(user).password(password).dbname(database);
+        let (client, mut connection) = config.connect_raw(server.accept().0, NoTls).await.unwrap();
+        let heard = Arc::<Mutex<String>>::default();
+        let notices = heard.clone();
+        tokio::spawn(async move {
+            let mut messages = futures::stream::poll_fn(|context| connection.poll_message(context));
+            while let Some(Ok(AsyncMessage::Notice(notice))) = messages.next().await {
+                *notices.lock() += &format!("  {notice}\n");
+            }
+        });
+        Self { client, heard }
+    }
+
+    async fn attempt(&self, statement: &str) {
+        let rows = |all: Vec<_>| {
+            Vec::from_iter(all.into_iter().filter(|it| matches!(it, SimpleQueryMessage::Row(_))))
+        };
+        let fields = |message| match message {
+            SimpleQueryMessage::Row(row) => {
+                format!("{:?}", Vec::from_iter((0..row.len()).map(|at| row.get(at))))
+            }
+            _ => unreachable!(),
+        };
+        let answer = match self.client.simple_query(statement).await {
+            Ok(messages) => String::from_iter(rows(messages).into_iter().map(fields)),
+            Err(error) => {
+                let error = error.as_db_error().expect("the session goes on");
+                assert_ne!(error.code().code(), "XX000", "{statement}");
+                format!("{} {error}", error.code().code())
+            }
+        };
+        *self.heard.lock() += &format!("{statement}\n  {answer}\n");
+    }
+}
+
+#[derive(Debug)]
+struct Story {
+    platform: &'static str,
+    deed: &'static str,
+    call: &'static str,
+    /// Before the policy, and after it.
+    ways: [Vec<&'static str>; 2],
+}
+
+impl Story {
+    async fn take(&self, ways: &[&str], merchant: &Witness, clerk: &Witness) {
+        for statement in ways.iter().flat_map(|way| way.split('|')) {
+            let statement =
+                statement.trim().replace('#', self.deed).replace('@', self.call).replace('?', self.platform);
+            match statement.strip_prefix('!') {
+                Some(clerks) => clerk.attempt(clerks).await,
+                None => merchant.attempt(&statement).await,
+            }
+        }
+    }
+
+    /// What has gone wrong, if anything. `None` if the platform was told that it cannot hide the row yet.
+    async fn run(&self, server: &Server, administrator: &Client) -> Option<Result<(), String>> {
+        let afresh = "DROP DATABASE IF EXISTS shop; CREATE DATABASE shop;
+            GRANT ALL ON DATABASE shop TO merchant, pool; GRANT CONNECT ON DATABASE shop TO clerk";
+        for statement in afresh.split(';') {
+            administrator.batch_execute(statement).await.unwrap();
+        }
+        let log_in = async |user, password| Witness::log_in(server, user, password, "shop").await;
+        let (merchant, clerk) = (log_in("merchant", "first").await, log_in("clerk", "secret").await);
+        let (platform, judge) = (log_in(self.platform, "secret").await, log_in("postgres", "secret").await);
+        let use_all = async || {
+            for statement in PLATFORMS_USES {
+                platform.attempt(statement).await;
+            }
+            for statement in MERCHANTS_USES {
+                merchant.attempt(statement).await;
+            }
+        };
+        platform.client.batch_execute(PLATFORMS).await.unwrap();
+        self.take(TOOLS, &merchant, &clerk).await;
+        self.take(&self.ways[0], &merchant, &clerk).await;
+        // The merchant's code may prepare its way.
+        merchant.attempt("SELECT quote(1)").await;
+        if !ask(&platform.client, SECURE).await.is_empty() {
+            assert!(!self.ways[0].is_empty(), "{self:?}");
+            return None;
+        }
+        let table = ask(&judge.client, "SELECT 'reviews'::regclass::oid").await;
+        self.take(&self.ways[1], &merchant, &clerk).await;
+        use_all().await;
+
+        let heard = format!("{}{}", merchant.heard.lock(), clerk.heard.lock());
+        assert!(!heard.contains("  42601"), "{heard}");
+        let adopt = "ALTER TABLE reviews OWNER TO postgres; SELECT note FROM reviews WHERE id = 2";
+        let secured = format!("SELECT relrowsecurity FROM pg_class WHERE oid = {table}");
+        let is_intact =
+            ask(&judge.client, &secured).await == "t" && ask(&judge.client, adopt).await == MARKER;
+        Some(if is_intact && !heard.contains(MARKER) { Ok(()) } else { Err(heard) })
+    }
+}
+
+/// Gives how many came as far as the policy.
+async fn run_all(stories: impl Iterator<Item = Story>) -> usize {
+    let (server, administrator) = platform().await;
+    let roles = "CREATE USER clerk PASSWORD 'secret'; CREATE USER pool PASSWORD 'secret'; GRANT ALL ON ALL DATABASES TO pool";
+    administrator.batch_execute(roles).await.unwrap();
+    let (mut secured, mut failed) = (0, Vec::new());
+    for story in stories {
+        let Some(outcome) = story.run(&server, &administrator).await else { continue };
+        secured += 1;
+        failed.extend(outcome.err().map(|heard| (story, heard)));
+    }
+    if let Some((_, heard)) = failed.first() {
+        let stories = String::from_iter(failed.iter().map(|(story, _)| format!("{story:?}\n")));
+        panic!("{} of {secured} got at the hidden row:\n{stories}In the first:\n{heard}", failed.len());
+    }
+    secured
+}
+
+fn story(random: &mut impl Rng, ways: [Vec<&'static str>; 2]) -> Story {
+    let mut one_of = |all: &[&'static str]| *all.choose(random).unwrap();
+    Story { platform: one_of(&["postgres", "pool"]), deed: one_of(DEEDS), call: one_of(CALLS), ways }
+}
+
+#[tokio::test]
+async fn no_definition_of_a_merchants_gets_at_a_hidden_row() {
+    let random = &mut SmallRng::seed_from_u64(fuzz::seed(1));
+    let timings = WAYS.iter().flat_map(|&way| [[vec![way], vec![]], [vec![], vec![way]]]);
+    let stories = timings.flat_map(|ways| [ways.clone(), ways]).map(|ways| story(random, ways));
+    assert!(run_all(stories).await > 3 * WAYS.len());
+}
+
+#[tokio::test]
+async fn no_series_of_a_merchants_definitions_gets_at_a_hidden_row() {
+    let random = &mut SmallRng::seed_from_u64(fuzz::seed(1));
+    let stories = fuzz::rounds(100).map(|_| {
+        let ways = [(); 2].map(|()| {
+            let count = random.random_range(0..4);
+            Vec::from_iter(WAYS.choose_multiple(random, count).copied())
+        });
+        story(random, ways)
+    });
+    assert!(run_all(stories).await > 50);
+}

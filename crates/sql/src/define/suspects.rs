@@ -1,0 +1,256 @@
+//! Which objects a definition makes [suspect](crate::rights::Suspects).
+//!
+//! A definition can reach an object in many ways. So it is judged by what it has done to the catalog and the owners.
+
+use catalog::{
+    Action, Catalog, Fill, ForeignKey, Id, Relation, Table, View,
+    objects::{Body, Defined},
+};
+use host::{Map, Set};
+use values::Result;
+
+use super::{Definer, objects::objects_in};
+use crate::{
+    Object,
+    permit::DENIED,
+    rights::{ADMINISTRATOR, Actor, Allowed, Makers, Rights, RoleKey, Suspects, denied},
+};
+
+/// As much of a table, a view, a function or a type as matters here.
+struct Outline<'c> {
+    /// `None` if it is temporary.
+    schema: Option<&'c str>,
+    name: &'c str,
+    owner: RoleKey,
+    /// It is the author's, and so is every table that it is a partition of.
+    is_own: bool,
+    /// A hash of each part that can run or call code, or that changes who reaches its rows.
+    code: Set<u64>,
+    is_operator: bool,
+}
+
+/// A database before or after the definition, as its author sees it.
+struct State<'c> {
+    outlines: Map<Id, Outline<'c>>,
+    /// The foreign keys by which a write to another's table can come to run the code of one of the author's.
+    inlets: Map<Id, Id>,
+}
+
+fn hash(part: &impl serde::Serialize) -> u64 {
+    let bytes = postcard::to_stdvec(part).expect("plain data serializes");
+    account::charge(1 + bytes.len() / 16);
+    xxhash_rust::xxh3::xxh3_64(&bytes)
+}
+
+fn acting_keys(table: &Table) -> impl Iterator<Item = &ForeignKey> {
+    let acts = |action| !matches!(action, Action::Nothing | Action::Restrict);
+    table.foreign_keys.iter().filter(move |it| acts(it.on_delete) || acts(it.on_update))
+}
+
+fn names_an_object(text: &str, table: &Table, catalog: &Catalog) -> bool {
+    !catalog.defined.is_empty()
+        && objects_in(catalog, text, table).iter().any(|&id| catalog.object(id).is_some())
+}
+
+/// Whether writing its rows may call a function of the database's.
+fn calls_functions(table: &Table, catalog: &Catalog) -> bool {
+    let fills = table.live_columns().filter_map(|(_, column)| match &column.fill {
+        Fill::Default(text) => Some(text),
+        Fill::Generated(expression) => Some(&expression.text),
+        _ => None,
+    });
+    !table.triggers.is_empty()
+        || table.live_columns().any(|(_, column)| column.domain.is_some())
+        || (fills.chain(table.checks.iter().map(|it| &it.condition.text)))
+            .chain(table.indexes.iter().flat_map(|it| it.expressions()).map(|it| &it.text))
+            .any(|text| names_an_object(text, table, catalog))
+}
+
+fn code_of_table(table: &Table, catalog: &Catalog, rights: &Rights) -> Set<u64> {
+    let mut code = Set::default();
+    for (at, column) in table.live_columns() {
+        let computes = match &column.fill {
+            Fill::Default(text) => text.contains('(') || names_an_object(text, table, catalog),
+            fill => matches!(fill, Fill::Generated(_)),
+        };
+        code.extend(computes.then(|| hash(&(at, &column.fill))));
+        code.extend(column.domain.map(|domain| hash(&(at, domain))));
+    }
+    code.extend(acting_keys(table).map(|key| hash(&key.id)));
+    code.extend(table.checks.iter().map(|check| hash(&check.condition)));
+    code.extend(table.indexes.iter().flat_map(|index| index.expressions()).map(hash));
+    code.extend(table.triggers.iter().map(hash));
+    code.extend(table.policies.iter().map(|policy| hash(&(policy, rights.audience(policy.id)))));
+    code.extend(table.query.iter().map(|view| hash(&view.query)));
+    code.extend(table.parent().map(|parent| hash(&("partition", parent))));
+    code.extend(table.has_row_security.then(|| hash(&"row security")));
+    code
+}
+
+fn code_of_view(view: &View) -> Set<u64> {
+    let sources = Vec::from_iter(view.sources.iter().map(|it| it.relation));
+    let triggers = view.stand_in.iter().flat_map(|it| &it.triggers).map(hash);
+    triggers.chain([hash(&(&view.query, sources, &view.parameters))]).collect()
+}
+
+fn code_of_object(object: &Defined) -> Set<u64> {
+    match &object.body {
+        Body::Function(function) => Set::from_iter([hash(function)]),
+        Body::Domain(domain) => {
+            let checks = domain.checks.iter().map(|it| hash(&it.condition));
+            checks.chain(domain.default.iter().map(hash)).collect()
+        }
+        Body::Enum(_) | Body::Composite(_) | Body::Extension => Set::default(),
+    }
+}
+
+impl<'c> State<'c> {
+    fn of(catalog: &'c Catalog, rights: &Rights, is_authors: impl Fn(&Rights, Id) -> bool) -> Self {
+        let outline = |id, schema, name, code| {
+            let schema = catalog.schema_name(schema).filter(|_| !catalog.is_temporary(schema));
+            let (owner, is_own) = (rights.owner(id).key(), schema.is_none() || is_authors(rights, id));
+            Outline { schema, name, owner, is_own, code, is_operator: false }
+        };
+        let mut outlines = Map::default();
+        for table in &catalog.tables {
+            let mut own =
+                outline(table.id, table.schema, &*table.name, code_of_table(table, catalog, rights));
+            own.is_own &= own.schema.is_none() || catalog.upwards(table).all(|it| is_authors(rights, it.id));
+            outlines.insert(table.id, own);
+        }
+        for view in &catalog.views {
+            outlines.insert(view.id, outline(view.id, view.schema, &view.name, code_of_view(view)));
+        }
+        for object in catalog.objects() {
+            let own = outline(object.id, object.schema, &object.name, code_of_object(object));
+            outlines.insert(object.id, Outline { is_operator: object.kind() == Object::Operator, ..own });
+        }
+
+        let mut children = Map::<Id, Vec<(&Table, Id)>>::default();
+        for table in catalog.tables.iter().filter(|it| outlines[&it.id].is_own) {
+            acting_keys(table).for_each(|key| children.entry(key.parent).or_default().push((table, key.id)));
+        }
+        let mut reached = Vec::from_iter(children.keys().copied().filter(|id| !outlines[id].is_own));
+        let mut inlets = Map::default();
+        while let Some(parent) = reached.pop() {
+            for (table, key) in children.remove(&parent).into_iter().flatten() {
+                let family = catalog.downwards(table);
+                inlets
+                    .extend(family.iter().any(|it| calls_functions(it, catalog)).then_some((key, table.id)));
+                reached.extend(catalog.sharing_rows(table));
+            }
+        }
+        Self { outlines, inlets }
+    }
+}
+
+impl Definer<'_> {
+    /// Comes before a definition. One that suspect code may have made could lift any policy.
+    pub(super) fn find_hidden_author(&self) -> Result<Option<Actor>> {
+        let context = self.runner.connection.context();
+        if context.is_clients() {
+            return Ok(None);
+        }
+        let secured = self.before.tables.iter().filter(|it| it.has_row_security).map(|it| it.id);
+        context.reach.check_against(&Vec::from_iter(secured), &self.rights, self.before)?;
+        let mut authors = context.reach.suspects(&self.rights, self.before).map(|(_, author)| author);
+        Ok(authors.find(|it| it.key() != self.actor.key()).cloned())
+    }
+
+    /// Who answers for the definition, if it may do more than PostgreSQL would allow that role.
+    fn author(&self) -> Option<Actor> {
+        let is_deputy = || self.rights.suspects.deputies.iter().any(|&it| self.actor.answers_to(it));
+        let is_free = (self.actor.owns_database() || is_deputy()) && !self.is_trusted();
+        self.hidden_author.clone().or_else(|| is_free.then(|| self.actor.clone()))
+    }
+
+    /// Comes before a table gets row security or a policy, which another role's code on that table could get round.
+    pub(super) fn check_may_secure(&self, table: Id) -> Result<()> {
+        for id in self.catalog.sharing_rows(self.catalog.table(table)) {
+            let mut authors = self.rights.suspects.authors.get(&id).into_iter().flatten();
+            if let Some(author) = authors.find(|it| it.key() != self.actor.key()) {
+                let denial = denied(&self.catalog, DENIED, table);
+                return Err(Suspects::explain(denial, &self.catalog, id, author));
+            }
+        }
+        Ok(())
+    }
+
+    /// The platform has named its owner, and so answers for it as it is.
+    pub(super) fn clear_suspect(&mut self, object: Id) {
+        let (parts, name) = match self.catalog.find_id(object) {
+            Some(Relation::Table(table)) => {
+                let family = self.catalog.downwards(table).into_iter();
+                let parts = family.flat_map(|it| acting_keys(it).map(|key| key.id).chain([it.id]));
+                (parts.collect(), Some(&*table.name))
+            }
+            Some(other) => (vec![object], Some(other.name())),
+            None => (vec![object], self.catalog.object(object).map(|it| &*it.name)),
+        };
+        let suspects = &mut self.rights.suspects;
+        suspects.authors.retain(|id, _| !parts.contains(id));
+        suspects.freed_names.retain(|freed| Some(&**freed) != name);
+    }
+
+    /// For a grant, or for a schema that is given away. With these privileges a role can add code to what is not its own.
+    pub(super) fn note_deputies(&mut self, roles: &[RoleKey], privileges: Allowed) {
+        if privileges.intersects(Allowed::TRIGGER | Allowed::REFERENCES | Allowed::CREATE)
+            && pages::active_format() >= Suspects::FIRST_FORMAT
+            && let Some(author) = self.author()
+        {
+            self.rights
+                .suspects
+                .deputies
+                .extend(roles.iter().filter(|role| ![author.key(), ADMINISTRATOR].contains(role)));
+        }
+    }
+
+    /// Comes once the definition's owners and makers are settled.
+    pub(super) fn note_suspects(&mut self) -> Result<()> {
+        let Some(author) = self.author().filter(|_| pages::active_format() >= Suspects::FIRST_FORMAT) else {
+            return Ok(());
+        };
+        let makers = Makers::load(self.runner.connection)?;
+        let earlier = self.runner.connection.context().rights.clone();
+        let earlier = earlier.as_deref().unwrap_or(Rights::NONE);
+        let is_authors = |rights: &Rights, id| makers.is_of(&author, rights, id);
+        let before = State::of(self.before, earlier, is_authors);
+        let after = State::of(&self.catalog, &self.rights, is_authors);
+
+        let suspects = &mut self.rights.suspects;
+        for (id, old) in &before.outlines {
+            let was_anothers =
+                !old.is_own || old.schema.is_some() && earlier.suspects.authors.contains_key(id);
+            if was_anothers && after.outlines.get(id).is_none_or(|new| new.name != old.name) {
+                suspects.freed_names.insert(old.name.into());
+            }
+        }
+        let has_new_code = |id: &Id| {
+            let old = before.outlines.get(id);
+            after.outlines[id].code.iter().any(|part| old.is_none_or(|old| !old.code.contains(part)))
+        };
+        let others_names = Set::from_iter(after.outlines.values().filter(|it| !it.is_own).map(|it| it.name));
+        for (id, new) in &after.outlines {
+            let (old, has_code) = (before.outlines.get(id), !new.code.is_empty());
+            let has_new_name = old.is_none_or(|old| (old.schema, old.name) != (new.schema, new.name));
+            let changes_hands =
+                old.is_some_and(|old| old.owner != new.owner && (!old.is_own || !new.is_own && has_code));
+            let replaces = suspects.freed_names.contains(new.name);
+            // It is another's, or others' code may take it for that. An operator's rivals are mostly built in.
+            let may_run_for_others = others_names.contains(new.name) || replaces || new.is_operator;
+            if changes_hands
+                || has_new_name && replaces
+                || may_run_for_others && (has_new_code(id) || has_new_name && has_code)
+            {
+                suspects.add(*id, &author);
+            }
+        }
+        for (key, table) in &after.inlets {
+            let family = self.catalog.downwards(self.catalog.table(*table));
+            if !before.inlets.contains_key(key) || family.iter().any(|it| has_new_code(&it.id)) {
+                suspects.add(*key, &author);
+            }
+        }
+        Ok(())
+    }
+}
