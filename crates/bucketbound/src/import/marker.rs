@@ -79,6 +79,18 @@ pub async fn read(cluster: &Server, database: &str, origin: &str) -> Result<Foun
     Ok(Found::Ours(Marker { attempt, state, definitions, contents, feed, horizon }))
 }
 
+/// What a database's marker says that it was made from, unless it has none of its own that we may read.
+pub async fn signature_of(cluster: &Server, database: &str) -> Result<Option<String>> {
+    const HAS_NONE: [SqlState; 3] =
+        [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_COLUMN, SqlState::INSUFFICIENT_PRIVILEGE];
+    let select = format!("SELECT origin FROM {} LIMIT 1", table(database));
+    let rows = match cluster.session(ALWAYS_THERE).query(&select).await {
+        Err(error) if HAS_NONE.iter().any(|code| error.is(code)) => Vec::new(),
+        rows => rows?,
+    };
+    Ok(rows.first().map(|row| row.exact(0)).filter(|it| it.ends_with(&signature("", database))))
+}
+
 /// It has the database's name, since a copy of a database has its marker too.
 fn signature(origin: &str, database: &str) -> String {
     format!("{origin}/{database}")

@@ -11,6 +11,7 @@
 //! | `strings`, `routines`, `lending` | Find what would mean something else after the move, or lend the importer's rights |
 //! | `survey` | Puts those together, as a [`Tenant`] for each database to be made |
 //! | `check` | Finds what would be refused, by trying the definitions in a scratch database |
+//! | `leftovers` | Finds what an earlier run has imported, and the source no longer has |
 //! | `target`, `marker` | Claim a database in the cluster, and write to it |
 //! | `load`, `contents` | Fill one database, and compare it with its source |
 //! | `follow` | Applies what the source commits afterwards, and cuts over |
@@ -22,6 +23,7 @@ mod definitions;
 mod dump;
 mod follow;
 mod inventory;
+mod leftovers;
 mod lending;
 mod load;
 mod marker;
@@ -160,6 +162,7 @@ impl Import {
         } else if let [only] = &sources[..] {
             let survey = Survey::take(self, only).await?;
             let bytes = self.check(&survey).await?;
+            leftovers::refuse(self).await?;
             self.report.lock().verdict()?;
             self.load(&survey, None, &progress::bar("Importing", "bytes", bytes)).await;
         } else {
@@ -183,6 +186,7 @@ impl Import {
             import.check(&Survey::take(&import, &name).await?).await.inspect(|_| bar.inc(1))
         });
         let bytes = sizes.await.into_iter().sum::<Result<u64>>()?;
+        leftovers::refuse(self).await?;
         self.report.lock().verdict().map(|()| bytes)
     }
 
@@ -217,6 +221,8 @@ impl Import {
 
     /// From now on the databases are their users', and no run replaces them.
     async fn finish(self: &Arc<Self>) -> Result<()> {
+        leftovers::refuse(self).await?;
+        self.report.lock().verdict()?;
         let markers = self.report.lock().markers();
         let marked = self
             .each(markers, |import, (name, marker)| async move { import.finish_one(&name, &marker).await });

@@ -159,7 +159,6 @@ impl Mover<'_> {
     /// The new body in quotes, if it has changed. One in a language that we cannot read is left for the cluster to refuse.
     fn body(&self, text: &str, path: &[String], is_given_public: bool) -> Result<Option<String>, String> {
         let Some(code) = lex(text) else { return Ok(None) };
-        let first_searched = path.split(|it| it == self.schema).next().unwrap_or_default();
         let looks_up = looks_names_up(&code, |name| self.routines.looks_names_up(self.schema, name));
         let is_public = |at| match string(&code, at) {
             Some(text) => text.split(',').any(|entry| plain(entry.trim()) == PUBLIC),
@@ -169,24 +168,7 @@ impl Mover<'_> {
             || plain(text).contains("search_path")
             || (0..code.tokens.len()).any(|at| code.name(at).is_some_and(|it| takes_a_name(&it)));
         let may_choose_public = builds_names && (is_given_public || (0..code.tokens.len()).any(is_public));
-        // Its search path passes to the functions that it calls.
-        let is_call = |at| {
-            code.qualified(at).is_some_and(|it| it.0 == self.schema) && code.kind(at + 3) == Some(Kind::Open)
-        };
-        let calls = !first_searched.is_empty()
-            && (0..code.tokens.len()).any(|at| is_call(at) && !code.has_at(at.wrapping_sub(1), "into"));
-        for other in first_searched.iter().map(String::as_str).chain(may_choose_public.then_some(PUBLIC)) {
-            if let Some(name) =
-                self.namesake_in(&code, other).or_else(|| self.namesakes(other).min().filter(|_| calls))
-            {
-                return Err(format!("in it, {name} may mean {other}.{name}, which is in another schema"));
-            }
-        }
-        if let Some((other, name)) =
-            path.iter().find_map(|other| Some((other, self.overload_in(&code, other)?)))
-        {
-            return Err(format!("in it, {name} may mean {other}.{name}, which is in another schema"));
-        }
+        self.check_search(&code, path, may_choose_public.then_some(PUBLIC).as_slice())?;
         let moved = rewrite(&code, |at| {
             if let Some(name) = self.needed_in_public(&code, at, true) {
                 return Err(format!("its body needs public.{name}, which is in another schema"));
@@ -213,6 +195,46 @@ impl Mover<'_> {
         let (before, rest) = text.split_at(code.tokens[0].start);
         Ok((moved != code.sql())
             .then(|| escape_literal(&format!("{before}{moved}{}", &rest[code.sql().len()..]))))
+    }
+
+    /// Refuses code in which a name may mean another schema's: one that its `path` has earlier, or one that it may have `chosen`.
+    fn check_search(&self, code: &Statement, path: &[String], chosen: &[&str]) -> Result<(), String> {
+        let first_searched = path.split(|it| it == self.schema).next().unwrap_or_default();
+        // Its search path passes to the functions that it calls.
+        let is_call = |at| {
+            code.qualified(at).is_some_and(|it| it.0 == self.schema) && code.kind(at + 3) == Some(Kind::Open)
+        };
+        let calls = !first_searched.is_empty()
+            && (0..code.tokens.len()).any(|at| is_call(at) && !code.has_at(at.wrapping_sub(1), "into"));
+        for other in first_searched.iter().map(String::as_str).chain(chosen.iter().copied()) {
+            if let Some(name) =
+                self.namesake_in(code, other).or_else(|| self.namesakes(other).min().filter(|_| calls))
+            {
+                return Err(format!("in it, {name} may mean {other}.{name}, which is in another schema"));
+            }
+        }
+        if let Some((other, name)) =
+            path.iter().find_map(|other| Some((other, self.overload_in(code, other)?)))
+        {
+            return Err(format!("in it, {name} may mean {other}.{name}, which is in another schema"));
+        }
+        Ok(())
+    }
+
+    /// For the schema `public`, whose definitions keep their text. But its functions no longer find other schemas.
+    pub fn check_in_place(&self, statement: &Statement) -> Result<(), String> {
+        let bodies = (1..statement.tokens.len())
+            .filter(|&at| statement.is_routine() && statement.has_at(at - 1, "as"));
+        for body in bodies.filter_map(|at| string(statement, at)) {
+            let Some(code) = lex(&body) else { continue };
+            let mut chosen = Vec::new();
+            if plain(&body).contains("search_path") {
+                chosen.extend(self.names.keys().map(String::as_str).filter(|&it| it != self.schema));
+                chosen.sort_unstable();
+            }
+            self.check_search(&code, &self.search_path(statement), &chosen)?;
+        }
+        Ok(())
     }
 
     fn holds(&self, schema: &str, name: &str) -> bool {

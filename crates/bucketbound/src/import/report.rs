@@ -69,6 +69,16 @@ impl Report {
         self.0.insert(tenant.name.clone(), Line { outcome, tables, sequences, notes: tenant.notes.clone() });
     }
 
+    pub fn has(&self, name: &str) -> bool {
+        self.0.contains_key(name)
+    }
+
+    /// For a database that the source lacks.
+    pub fn refuse(&mut self, name: String, reason: &str) {
+        let outcome = Outcome::Refused { reasons: vec![reason.into()] };
+        self.0.insert(name, Line { outcome, tables: 0, sequences: 0, notes: Vec::new() });
+    }
+
     /// Of each database that equals its source.
     pub fn markers(&self) -> BTreeMap<String, Marker> {
         let markers = self.0.iter().filter_map(|(name, line)| match &line.outcome {
@@ -97,8 +107,12 @@ impl Report {
     }
 
     pub fn verdict(&self) -> Result<()> {
-        let (Totals { refused, failed, .. }, all) = (self.totals(), self.0.len());
-        ensure!(refused == 0, "{refused} of {all} databases would be refused, so nothing was imported");
+        let (Totals { refused, failed, imported, .. }, all) = (self.totals(), self.0.len());
+        ensure!(
+            refused == 0,
+            "{refused} of {all} databases would be refused, so {}",
+            if imported == 0 { "nothing was imported" } else { "the import is not finished" }
+        );
         ensure!(failed == 0, "{failed} of {all} databases failed, so the import is not finished");
         Ok(())
     }

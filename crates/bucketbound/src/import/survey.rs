@@ -143,12 +143,17 @@ impl Tenant {
         (names, routines): &(Names, Routines),
         follows_rows: bool,
     ) {
-        if self.source_name == sql::PUBLIC {
-            return self.define(statement, statement.sql().into(), follows_rows);
-        }
         let is_column = |name: &str| self.tables.iter().flat_map(|it| &it.columns).any(|it| it.name == name);
         let subject = statement.subject().unwrap_or_default().1;
-        match (Mover { schema: &self.name, names, routines, is_column: &is_column }).statement(statement) {
+        let mover = Mover { schema: &self.source_name, names, routines, is_column: &is_column };
+        let stays = self.source_name == sql::PUBLIC;
+        let moved = if stays {
+            mover.check_in_place(statement).map(|()| statement.sql().into())
+        } else {
+            mover.statement(statement)
+        };
+        match moved {
+            Ok(sql) if stays => self.define(statement, sql, follows_rows),
             Ok(sql) => {
                 let lowercase = sql.to_ascii_lowercase();
                 let asks =

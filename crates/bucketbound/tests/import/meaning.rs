@@ -225,3 +225,52 @@ async fn a_materialized_view_keeps_the_sources_order_of_dates_and_search_path() 
     assert_eq!(both.here("shop", "TABLE report").await?, "2027-02-01");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_merchant_that_the_source_no_longer_has_is_named() -> Result<()> {
+    let both = Move::with_merchants(3).await?;
+    for sql in ["CREATE DATABASE d1", "CREATE DATABASE d2"] {
+        both.there(sql).await?;
+    }
+    for flags in ["--schemas m*", "--databases d*"] {
+        both.import(flags).await.exits(0);
+    }
+    for sql in ["CREATE DATABASE mine", "CREATE DATABASE m9 TEMPLATE m1"] {
+        both.here("postgres", sql).await?;
+    }
+    for sql in ["ALTER SCHEMA m3 RENAME TO m4; DROP SCHEMA m2 CASCADE", "ALTER DATABASE d2 RENAME TO d3"] {
+        both.there(sql).await?;
+    }
+    for flags in ["--schemas m*", "--schemas m* --check"] {
+        both.import(flags).await.exits(1).says("which no longer has it").says("  m2 m3\n");
+    }
+    both.import("--databases d*").await.exits(1).says("which no longer has it").says("  d2\n");
+    both.here("postgres", "DROP DATABASE m2; DROP DATABASE m3; DROP DATABASE d2").await?;
+    for flags in ["--schemas m*", "--databases d*"] {
+        both.import(flags).await.exits(0);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_function_of_public_that_may_read_a_merchants_namesake_is_refused() -> Result<()> {
+    let both = Move::with_merchants(1).await?;
+    both.there("CREATE TABLE balances AS SELECT 20 AS cents").await?;
+    for (option, first, status) in [
+        ("SET search_path = m1, public", "", 1),
+        ("", "PERFORM set_config('search_path', $1 || ', public', true);", 1),
+        ("SET search_path = public, m1", "", 0),
+        ("", "", 0),
+    ] {
+        let body = format!("BEGIN {first} RETURN (SELECT cents FROM balances); END");
+        both.there(&format!(
+            "CREATE OR REPLACE FUNCTION owed(text) RETURNS int LANGUAGE plpgsql {option} AS $${body}$$"
+        ))
+        .await?;
+        let ended = both.import("--schemas m* --public reference --check").await.exits(status);
+        if status == 1 {
+            ended.says("balances may mean m1.balances");
+        }
+    }
+    Ok(())
+}

@@ -30,7 +30,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use self::{bookmark::Bookmark, follower::Follower};
 use super::{
-    Import,
+    Import, leftovers,
     survey::{Survey, Tenant},
 };
 use crate::{client::printable, progress};
@@ -57,6 +57,7 @@ pub(super) async fn run(import: &Arc<Import>, sources: &[String]) -> Result<()> 
         });
     let loaded = loads.await.into_iter().collect::<Result<Vec<_>>>()?;
     drop(bar);
+    leftovers::refuse(import).await?;
     import.report.lock().verdict()?;
     // The source has moved on, so nothing is known to equal it until the end.
     let markers = std::mem::take(&mut *import.report.lock()).markers();
