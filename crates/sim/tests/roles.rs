@@ -3,7 +3,8 @@
 #[allow(dead_code)]
 mod one_node;
 
-use one_node::{SECOND, ask, on_one_node};
+use lab::client::{Connection, Login};
+use one_node::{SECOND, ask, on_one_node, on_the_first_of};
 
 #[test]
 fn drop_role_looks_into_a_copy_of_a_database() {
@@ -151,4 +152,58 @@ fn an_open_transaction_reads_nothing_that_has_been_revoked_since_it_began() {
             session.query("ROLLBACK").await.unwrap();
         }
     });
+}
+
+/// Once `change` is acknowledged, the roles' owner is paused. A session at the other node has logged in as `user` and sent
+/// `first`. Its `statement` must then fail, in which `@` is a database of that node.
+fn takes_effect_while_the_roles_are_out(user: &str, first: &str, change: &str, statement: &str) {
+    on_the_first_of(2, 60 * SECOND, async |cluster| {
+        cluster.join(1).await;
+        let names = Vec::from_iter((0..12).map(|number| format!("d{number}")));
+        for name in &names {
+            ask(cluster, &format!("CREATE DATABASE {name}; CREATE TABLE {name}.t AS SELECT 1 AS n")).await;
+        }
+        let roles = "CREATE USER boss SUPERUSER; CREATE USER clerk; CREATE ROLE suspended; CREATE USER aloof NOINHERIT;
+            GRANT suspended TO aloof";
+        assert_eq!(ask(cluster, roles).await, "");
+        cluster.sleep(30 * SECOND).await;
+        let owner = cluster.owner_of("pg_access").unwrap();
+        let name = names.iter().find(|name| cluster.owner_of(name) == Some(1 - owner)).unwrap();
+        for sql in [
+            "GRANT SELECT ON DATABASE @ TO clerk, aloof",
+            "ALTER TABLE @.t ENABLE ROW LEVEL SECURITY; CREATE POLICY open ON @.t USING (true)",
+            "CREATE POLICY shut ON @.t AS RESTRICTIVE TO suspended USING (false)",
+        ] {
+            assert_eq!(ask(cluster, &sql.replace('@', name)).await, "");
+        }
+        let database = if user == "clerk" || user == "aloof" { name } else { "postgres" };
+        let login = Login { user: user.into(), database: database.into(), ..Login::default() };
+        let mut session = Connection::open(cluster.connect(1 - owner).unwrap(), &login).await.unwrap();
+        let statement = statement.replace('@', name);
+        for sql in [first, &statement] {
+            session.query(sql).await.unwrap();
+        }
+        let mut administrator = cluster.log_in(owner).await.unwrap();
+        // The other node must not hear of the change.
+        cluster.wires.set_link_lag(0, 1, 2 * SECOND);
+        administrator.query(&change.replace('@', name)).await.unwrap();
+        cluster.pause(owner);
+        cluster.sleep(5 * SECOND).await;
+        assert!(session.query(&statement).await.is_err(), "{statement} passed after {change}");
+    });
+}
+
+#[test]
+fn no_lost_right_is_used_while_the_roles_are_out() {
+    const READ: &str = "SELECT 1 / count(*) FROM @.t";
+    const OWN: &str = "SELECT 1 / count(*) FROM t";
+    for (user, first, change, statement) in [
+        ("boss", "SELECT", "ALTER ROLE boss NOSUPERUSER", "ALTER SYSTEM SET bucketbound.retention = '1h'"),
+        ("postgres", "SET ROLE clerk", "REVOKE ALL ON DATABASE @ FROM clerk", READ),
+        ("postgres", "SET SESSION AUTHORIZATION clerk", "REVOKE ALL ON DATABASE @ FROM clerk", READ),
+        ("clerk", "SELECT", "GRANT suspended TO clerk", OWN),
+        ("aloof", "SELECT", "ALTER ROLE aloof INHERIT", OWN),
+    ] {
+        takes_effect_while_the_roles_are_out(user, first, change, statement);
+    }
 }

@@ -211,9 +211,9 @@ impl<'a> Access<'a> {
     }
 
     /// Whether a request must wait for [`Access::refresh`]. The rights of [`ADMINISTRATOR`] never change,
-    /// so its work goes on while the roles cannot be read.
+    /// so its work goes on while the roles cannot be read, unless it acts as another.
     pub fn is_stale(&self) -> bool {
-        *self.role.name != *ADMINISTRATOR && self.hold.roles.is_stale()
+        (*self.role.name != *ADMINISTRATOR || self.assumed().is_some()) && self.hold.roles.is_stale()
     }
 
     pub async fn refresh(&self, backend: &mut impl Backend) -> Result<()> {

@@ -22,13 +22,13 @@ const MAX_STORED_BYTES: usize = 1024;
 /// Beyond this, the audit log says only in which databases a transaction went on defining things.
 const MOST_NAMED_DEFINITIONS: usize = 1000;
 
-/// A stored setting may be a limit.
+/// A stored setting may be a limit, and a group may have a restrictive policy.
 fn may_take_away(action: &RoleAction) -> bool {
     use RoleAction::*;
     match action {
         Create | Require | Grant { .. } => false,
-        SetLogin(has) | SetSuperuser(has) | SetMonitor(has) | SetInherit(has) | SetBypass(has) => !has,
-        SetMember { is_member, .. } => !is_member,
+        SetLogin(has) | SetSuperuser(has) | SetMonitor(has) | SetBypass(has) => !has,
+        SetMember { .. } | SetInherit(_) => true,
         SetPassword(_) | Drop | Revoke { .. } | Set { .. } | Reset { .. } => true,
     }
 }

@@ -23,13 +23,14 @@ impl<B: Backend> Session<'_, B> {
     pub(super) async fn keep_rights_fresh(&mut self) {
         if self.launched.is_some() {
             return;
-        } else if self.unchecked.is_none() && self.access.is_stale() {
+        }
+        self.follow_wish().await.ok();
+        if self.unchecked.is_none() && self.access.is_stale() {
             self.unchecked = Box::pin(self.access.refresh(&mut self.backend)).await.err();
         }
         if self.access.renew() {
             self.seat.line.check_against(&self.access.role);
         }
-        self.follow_wish().await.ok();
     }
 
     /// Acts as the role that the settings name. If this fails, the session has no rights until they name another.
@@ -49,6 +50,11 @@ impl<B: Backend> Session<'_, B> {
 
     pub(super) fn check_access(&self, check: impl FnOnce(&Access) -> Result<()>) -> Result<()> {
         self.unchecked.clone().map_or_else(|| check(&self.access), Err)
+    }
+
+    /// For what a session does by itself, and only for the administrator.
+    pub(super) fn may_administer(&self) -> Result<bool> {
+        self.check_access(|_| Ok(())).map(|()| self.access.is_administrator())
     }
 
     /// Readies a client's statement for the backend, confined to the database that its role was granted.

@@ -254,7 +254,7 @@ impl<B: Backend> Session<'_, B> {
         let (asked, is_dump) = ([grants, settings], self.is_dumping());
         let details = if asked == [Among::None, Among::None] {
             return Ok(());
-        } else if !self.access.is_administrator() {
+        } else if !self.may_administer()? {
             self.access.own_details(&asked, is_dump)
         } else if self.is_there(&roles::ROLES_DATABASE.into(), beside, None).await? {
             self.run_pending_in_passing().await?;

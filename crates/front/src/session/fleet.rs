@@ -109,7 +109,7 @@ impl<B: Backend> Session<'_, B> {
     /// The query means what it would on a connection to each database that has this session's settings. Whatever needs
     /// more of such a connection is refused, here or by the owner that meets it.
     pub(super) async fn run_on_each(&mut self, text: &str, databases: &[String], reply: Reply) -> Result<()> {
-        if !self.access.is_administrator() {
+        if !self.may_administer()? {
             fail!(INSUFFICIENT_PRIVILEGE, "must be superuser to run a query on other databases");
         }
         let text = text.to_owned();
@@ -155,7 +155,7 @@ impl<B: Backend> Session<'_, B> {
     pub(super) async fn import_foreign_schema(&mut self, import: &Import) -> Result<()> {
         if sql::format13::is_active() {
             return Err(SqlError::unsupported("IMPORT FOREIGN SCHEMA", "Finish the upgrade first."));
-        } else if !self.access.is_administrator() {
+        } else if !self.may_administer()? {
             fail!(INSUFFICIENT_PRIVILEGE, "must be superuser to define a fleet table");
         }
         self.run_pending_in_passing().await?;

@@ -23,7 +23,7 @@ impl<B: Backend> Session<'_, B> {
     /// Goes before DROP OWNED, in its transaction. As in PostgreSQL, that takes the grants on every database.
     pub(super) async fn revoke_from_disowned(&mut self, query: &Query) -> Result<()> {
         let names = query.disowned(&self.access.current().name, &self.show("session_authorization")?);
-        if names.is_empty() || !self.access.is_administrator() {
+        if names.is_empty() || !self.may_administer()? {
             return Ok(());
         }
         let roles = self.read_roles(&names, self.block.changes_roles).await?;

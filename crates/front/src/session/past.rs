@@ -172,7 +172,7 @@ impl<B: Backend> Session<'_, B> {
     pub(super) async fn alter_system(&mut self, name: Option<&str>, values: &[String]) -> Result<()> {
         const TAG: &str = "ALTER SYSTEM";
         self.check_placement(Placement::Alone(TAG))?;
-        if !self.access.is_administrator() {
+        if !self.may_administer()? {
             self.front.audit.denied(&self.seat.line, TAG).await;
             fail!(INSUFFICIENT_PRIVILEGE, "must be superuser to execute {TAG} command");
         } else if self.is_read_only() {
