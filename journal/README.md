@@ -489,6 +489,8 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A constant array of any length became a list](bug-a-long-constant-array-became-a-list.md) | fixed |
 | sql | [A concurrent index or a validation ended in doubt](bug-a-long-definition-ended-in-doubt.md) | fixed |
 | sql | [A loop called its query's functions too early](bug-a-loop-called-its-functions-too-early.md) | fixed |
+| sql | [A loop could not find a field or a whole row](bug-a-loop-could-not-find-a-field-or-a-row.md) | fixed |
+| sql | [A member of WITH was taken for a table](bug-a-member-of-with-was-taken-for-a-table.md) | fixed |
 | sql | [A member's trigger missed what a later part of its WITH inserted](bug-a-members-trigger-missed-a-later-insert.md) | fixed |
 | sql | [A name that the scanner missed was found in the wrong merchant](bug-a-missed-name-hit-another-merchant.md) | fixed |
 | sql | [`upper` and `ILIKE` on a `name` knew letters beyond ASCII](bug-a-name-knew-letters-beyond-ascii.md) | fixed |
@@ -497,6 +499,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A partitioned table's primary key held NULLs](bug-a-parents-primary-key-held-nulls.md) | fixed |
 | sql | [A primary key had no size, and an unbuilt index was called valid](bug-a-primary-key-had-no-size.md) | fixed |
 | sql | [A column with a schema was read from an alias, so a DELETE of one row deleted all](bug-a-qualified-column-meant-an-alias.md) | fixed |
+| sql | [A queue with one NULL priority looked empty](bug-a-queue-with-a-null-priority-looked-empty.md) | fixed |
 | sql | [A read of the past was told that it had an advisory lock](bug-a-read-of-the-past-was-given-an-advisory-lock.md) | fixed |
 | sql | [A row trigger limits the size of a lone COPY](bug-a-row-trigger-limits-a-lone-copy.md) | fixed |
 | sql | [A search of the catalogs found no merchant](bug-a-search-of-the-catalogs-found-no-merchant.md) | fixed |
@@ -512,6 +515,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A trigger's WHEN was read by each writer's settings](bug-a-triggers-condition-changed-its-meaning.md) | fixed |
 | sql | [A stored view of pg_shdepend stopped dumps after the upgrade](bug-a-view-of-pg-shdepend-stopped-dumps.md) | fixed |
 | sql | [A view with `LIMIT ALL` could not be shown](bug-a-view-with-limit-all-could-not-be-shown.md) | fixed |
+| sql | [`t.*` as an argument was not seen to read anything](bug-a-whole-row-was-lost-in-a-count.md) | fixed |
 | sql | [An index could depend on the time zone](bug-an-index-depended-on-the-time-zone.md) | fixed |
 | sql | [An oid was looked up in another merchant's catalog](bug-an-oid-was-read-in-another-merchant.md) | fixed |
 | sql | [An orphan that a replica had stored was updated unchecked](bug-an-unchecked-orphan-was-updated.md) | fixed |
@@ -673,6 +677,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [`import` bound names in `public` to the merchant's own objects](bug-import-gave-names-in-public-to-the-merchant.md) | fixed |
 | security | [`import` refreshed a materialized view past row security](bug-import-refreshed-a-view-past-row-security.md) | fixed |
 | security | [Limits were lifted by rights that were given elsewhere](bug-limits-were-lifted-from-elsewhere.md) | fixed |
+| security | [Lost rights were used while the roles could not be read](bug-lost-rights-were-used-while-the-roles-were-out.md) | fixed |
 | security | [One session could take gigabytes that nothing counted](bug-memory-that-nothing-counts.md) | fixed |
 | security | [Views and functions lent rights that nobody had given them](bug-objects-lent-rights-that-nobody-gave.md) | fixed |
 | security | [An open transaction paid too little for its pages](bug-open-transactions-paid-too-little.md) | fixed |
@@ -708,6 +713,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [`import --follow` cut over after an alteration that changed rows](bug-import-cut-over-after-an-alteration.md) | fixed |
 | operations | [`import --follow` cut over without a late commit](bug-import-cut-over-without-a-late-commit.md) | fixed |
 | operations | [`import` judged checks again](bug-import-judges-checks-again.md) | fixed |
+| operations | [`import` kept a merchant that the source no longer had](bug-import-kept-a-merchant-that-was-gone.md) | fixed |
 | operations | [`import` lost a partition that was in another schema](bug-import-lost-a-partition-in-another-schema.md) | fixed |
 | operations | [Following missed changes that leave no row in the source's log](bug-import-missed-changes-without-rows.md) | fixed |
 | operations | [`import --follow` reported late writes that there had not been](bug-import-reported-late-writes-that-were-not.md) | fixed |
@@ -721,6 +727,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [Nodes of 0.1.0 and later ones stopped each other](bug-nodes-of-two-builds-stopped-each-other.md) | fixed |
 | operations | [`migrate` and `query` did not wait for a cluster that was away when they started](bug-patience-began-after-the-first-login.md) | fixed |
 | operations | [`query` read another table than the statement meant in its database](bug-query-reads-another-table.md) | fixed |
+| operations | [After a forced promotion, consumers skipped commits or kept lost ones](bug-slots-went-on-after-a-forced-promotion.md) | fixed |
 | operations | [A new cluster key ended backups to the old target](bug-small-faults-of-the-tools-and-connectors.md) | fixed |
 | operations | [pg_stat_statements dropped most calls](bug-statement-counts-were-short.md) | fixed |
 | operations | [The quickstart failed if it was followed in order](bug-the-quickstart-failed-in-order.md) | fixed |

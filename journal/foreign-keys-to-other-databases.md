@@ -48,7 +48,7 @@ The protocol is unchanged, so there is no model. `storm_of_references` has merch
 | Partitions | They inherit the constraint |
 | The past, expiry, erasure | Each moment holds whole transactions. A used key stays in both tables after its rows have gone |
 | Copies, backups, dumps | They have the stand-in, whose keys are all registered. Restoring the parent alone can lose keys |
-| The feed | Both are tables like any other, and `FOR ALL TABLES` has them |
+| The feed | Neither is published, since no subscriber has them |
 | Memory | The keys are arguments of steps, and count as such |
 | Failover | As for any open transaction |
 | A rolling upgrade | Refused as before, until format 15 is active |

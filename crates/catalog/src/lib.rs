@@ -21,6 +21,7 @@ pub mod postgres;
 pub mod publication;
 mod published;
 pub mod routine;
+pub mod stand_ins;
 pub mod temporary;
 pub mod trigger;
 

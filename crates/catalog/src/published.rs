@@ -15,6 +15,7 @@ impl Catalog {
         let is_table = table.query.is_none() && !self.views.iter().any(|view| view.id == table.id);
         is_table
             && !table.name.starts_with(Publication::NEVER_PUBLISHED)
+            && self.schema_name(table.schema).and_then(crate::stand_ins::origin).is_none()
             && !table.unlogged
             && !self.is_temporary(table.schema)
     }

@@ -212,6 +212,44 @@ async fn releasing_a_key_that_is_in_use_changes_no_row_whatever_its_action() -> 
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stand_in_reads_a_key_as_the_register_does() -> Result<()> {
+    let (_servers, mut one, _) = begin().await?;
+    let refer = |table, column| format!("CREATE TABLE {table} (it {column} DEFERRABLE INITIALLY DEFERRED)");
+    let steps = [
+        ("CREATE TABLE ref.days (it date PRIMARY KEY); INSERT INTO ref.days VALUES ('2026-01-01')", ""),
+        (&*refer("m1.early", "date REFERENCES ref.days"), ""),
+        ("ALTER TABLE ref.days ALTER it TYPE timestamp; ALTER TABLE ref.days RENAME it TO day", ""),
+        (&refer("m2.late", "timestamp REFERENCES ref.days"), REFUSED),
+        (&refer("m1.late", "date REFERENCES ref.days"), ""),
+        ("INSERT INTO m1.late VALUES ('2026-01-01')", ""),
+        ("CREATE TABLE ref.flags (it bit(4) PRIMARY KEY); INSERT INTO ref.flags VALUES ('0110')", ""),
+        (&refer("m1.flagged", "bit(4) REFERENCES ref.flags"), ""),
+        ("INSERT INTO m1.flagged VALUES ('0110')", ""),
+    ];
+    check(&mut one, &steps).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_stand_in_is_published() -> Result<()> {
+    let (servers, _, _) = begin().await?;
+    let mut merchant = servers.ours_in("m1").await?;
+    merchant.run("CREATE PUBLICATION feed FOR ALL TABLES").await?;
+    let published = "SELECT string_agg(tablename, ',') FROM pg_publication_tables";
+    assert_eq!(value(&mut merchant, published).await?, "t");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "COMMIT gave 40001")]
+async fn known_bug_a_key_cannot_be_added_beside_a_writer_of_new_values() {
+    let (_servers, mut one, mut other) = begin().await.unwrap();
+    let add = "ALTER TABLE bills ADD FOREIGN KEY (author) REFERENCES users DEFERRABLE INITIALLY DEFERRED";
+    check(&mut one, &[("CREATE TABLE bills (author int)", ""), ("BEGIN", ""), (add, "")]).await.unwrap();
+    other.run("INSERT INTO bills VALUES (9)").await.unwrap();
+    check(&mut one, &[("COMMIT", "")]).await.unwrap();
+}
+
 /// No earlier statement of its session has needed a key.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_write_that_reads_another_database_gets_its_key() -> Result<()> {

@@ -185,8 +185,11 @@ fn over(engine: &Engine, statement: &Statement, rows: &[u8], options: &RunOption
 fn as_json(answer: &Answer) -> Vec<u8> {
     let names = answer.columns.iter().flat_map(|all| all.iter()).map(|it| Some(Cow::from(&*it.name)));
     let rows = answer.rows().map(|row| row.fields().map(|it| it.map(String::from_utf8_lossy)).collect());
-    let all = Vec::<Vec<_>>::from_iter([names.collect()].into_iter().chain(rows));
-    serde_json::to_vec(&all).expect("text serializes")
+    // A row at a time: together they would take ten times the answer's size.
+    let mut json = serde_json::Serializer::new(Vec::new());
+    serde::Serializer::collect_seq(&mut json, [Vec::from_iter(names)].into_iter().chain(rows))
+        .expect("text serializes");
+    json.into_inner()
 }
 
 impl Answer {

@@ -21,14 +21,14 @@ use values::{Halt, Result, SqlError, SqlState, Type, fail, quote_identifier as q
 use super::Attribute;
 use crate::{
     Answer, Arguments, Command, Effect, Naming, Reached, Statement,
-    catalog::{Catalog, Fill, IndexKind, Name, Relation, Table, no_relation},
+    catalog::{
+        Catalog, Fill, IndexKind, Name, Relation, Table, no_relation,
+        stand_ins::{STAND_INS, TOKEN_DIGITS, origin},
+    },
 };
 
 /// A register lies beside its table, and its name goes on with the token.
 const REGISTERS: &str = "bucketbound_referenced_";
-/// A stand-in has its table's name, in a schema that goes on with the token and the database.
-const STAND_INS: &str = "referenced_";
-const TOKEN_DIGITS: usize = 16;
 const MOST_NAME_BYTES: usize = 63;
 
 const TEMPLATE: &str = "-- keys";
@@ -83,13 +83,6 @@ pub struct MissingKeys {
     pub(crate) schema: String,
     pub(crate) table: String,
     pub(crate) keys: Vec<String>,
-}
-
-/// The token and the database in the name of a stand-in's schema.
-fn origin(schema: &str) -> Option<(&str, &str)> {
-    let (token, database) = schema.strip_prefix(STAND_INS)?.split_once('_')?;
-    let is_token = token.len() == TOKEN_DIGITS && token.bytes().all(|it| it.is_ascii_hexdigit());
-    (is_token && !database.is_empty() && !database.starts_with("pg_")).then_some((token, database))
 }
 
 pub(crate) fn is_for_stand_ins(schema: &str) -> bool {
@@ -305,14 +298,18 @@ fn refer(catalog: &Catalog, name: Name, column: Option<String>, token: u64) -> R
     let register = catalog
         .foreign_keys()
         .filter(|(_, key)| key.parent == table.id && key.parent_columns == positions)
-        .find_map(|(own, _)| token_of(own));
+        .find_map(|(own, _)| Some((token_of(own)?, own.columns.first()?)));
+    // Keys travel as text, so a stand-in must read it as the register does, whatever has become of the column since.
+    let column = register.map_or(column, |(_, own)| Attribute::of(own));
     let referenced = Referenced {
-        token: register.map_or_else(|| format!("{token:0TOKEN_DIGITS$x}"), String::from),
+        token: register.map_or_else(|| format!("{token:0TOKEN_DIGITS$x}"), |(token, _)| token.into()),
         table: name.name,
         column: column.name.clone(),
         // The keys may be widened later.
         type_name: match column.ty() {
             Type::Int2 | Type::Int4 => Type::Int8.to_string(),
+            // Without its length it would be one bit.
+            Type::Bit => column.type_name(),
             _ => Attribute { modifier: -1, ..column }.type_name(),
         },
     };
