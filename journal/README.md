@@ -594,6 +594,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A transaction that ran again waited behind the writers that were waiting for it](bug-a-rerun-waited-behind-its-own-waiters.md) | fixed |
 | sessions | [A revised answer disagreed with a list of databases](bug-a-revised-answer-disagreed-with-a-list.md) | fixed |
 | sessions | [A portal that was read between two writes stopped its node](bug-a-revised-portal-stopped-its-node.md) | fixed |
+| sessions | [A role could not store `bucketbound.answers`](bug-a-role-could-not-store-its-way-of-answering.md) | fixed |
 | sessions | [Setting the search path to NULL succeeded, and kept the last merchant](bug-a-search-path-of-null-kept-the-last-merchant.md) | fixed |
 | sessions | [A session could set a sequence after it had lost its advisory lock](bug-a-setval-outlived-its-lock.md) | fixed |
 | sessions | [A stream failed if it read on during a takeover](bug-a-stream-failed-during-a-takeover.md) | fixed |
@@ -647,14 +648,17 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [A drop that is sent whole can conflict with a cluster's first role](bug-a-drop-conflicts-with-the-first-role.md) | fixed |
 | security | [A merchant could search for a schema with another's fingerprint](bug-a-fingerprint-could-be-forged.md) | fixed |
 | security | [A first role that was rolled back made later grants fail](bug-a-first-role-that-was-rolled-back.md) | fixed |
+| security | [A reader of a fleet table outlasted a new policy](bug-a-fleet-reader-outlasted-a-new-policy.md) | fixed |
 | security | [A forged number from a peer overflowed](bug-a-forged-number-overflowed.md) | fixed |
 | security | [A grant of SELECT, INSERT, UPDATE and DELETE let a role drop tables](bug-a-grant-gave-more-than-it-named.md) | fixed |
 | security | [A grant on a database lifted row security](bug-a-grant-on-a-database-lifted-row-security.md) | fixed |
 | security | [A grant on a mistyped name waited for the next merchant](bug-a-grant-waited-for-the-next-merchant.md) | fixed |
 | security | [A merchant's view or function could lend a superuser's rights](bug-a-merchant-borrowed-a-superusers-rights.md) | fixed |
 | security | [A merchant learnt names that the platform's statement had brought](bug-a-merchant-learnt-the-platforms-names.md) | fixed |
+| security | [A merchant's code ran with the platform's rights, and showed it hidden rows](bug-a-merchants-code-ran-with-the-platforms-rights.md) | fixed |
 | security | [A merchant's trigger replaced the platform's cursor](bug-a-merchants-trigger-replaced-the-platforms-cursor.md) | fixed |
 | security | [A role that may read a database could not dump it](bug-a-reader-could-not-dump.md) | fixed |
+| security | [A reader slowed and filled a shared database with advisory locks](bug-a-reader-filled-a-shared-database-with-locks.md) | fixed |
 | security | [A reader of the bucket could write through a peer port](bug-a-reader-of-the-bucket-could-write.md) | fixed |
 | security | [A role that may only read took the turns of a merchant's writers](bug-a-reader-took-the-writers-turns.md) | fixed |
 | security | [A reader wrote after SET ROLE](bug-a-reader-wrote-after-set-role.md) | fixed |
@@ -686,6 +690,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [Row security on one table closed the past of all](bug-row-security-closed-the-past-of-other-tables.md) | fixed |
 | security | [The audit log lost lines if a node died, or nobody read it](bug-the-audit-log-lost-lines.md) | fixed |
 | security | [The feed sent rows that row security had always hidden](bug-the-feed-sent-rows-that-were-never-visible.md) | fixed |
+| security | [The owner of a table from 0.2.0 was guessed](bug-the-owner-of-an-old-table-was-guessed.md) | fixed |
 | security | [The platform's prepared statements were counted nowhere](bug-the-platforms-prepared-statements-were-unbounded.md) | fixed |
 | security | [The session judged some definitions, and logged only those](bug-the-session-judged-some-definitions.md) | fixed |
 | security | [The slow log showed the value of a function's setting](bug-the-slow-log-showed-a-functions-setting.md) | fixed |
@@ -703,6 +708,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [A hung cache disk kept a node from starting](bug-a-hung-disk-kept-a-node-from-starting.md) | fixed |
 | operations | [`migrate` could build a large index and leave no line in the ledger](bug-a-large-migration-left-no-line.md) | fixed |
 | operations | [A lost `cluster/format` finished an upgrade](bug-a-lost-format-finished-an-upgrade.md) | fixed |
+| operations | [A merchant's own ledger had a file applied twice](bug-a-merchants-ledger-had-a-file-applied-twice.md) | fixed |
 | operations | [A node claimed a backup, and then refused it](bug-a-node-claimed-a-backup-and-then-refused-it.md) | fixed |
 | operations | [A remark in a Down half began an Up half](bug-a-remark-in-a-down-half-began-an-up-half.md) | fixed |
 | operations | [An exported partitioned table was empty](bug-an-exported-partitioned-table-was-empty.md) | fixed |
@@ -730,6 +736,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [After a forced promotion, consumers skipped commits or kept lost ones](bug-slots-went-on-after-a-forced-promotion.md) | fixed |
 | operations | [A new cluster key ended backups to the old target](bug-small-faults-of-the-tools-and-connectors.md) | fixed |
 | operations | [pg_stat_statements dropped most calls](bug-statement-counts-were-short.md) | fixed |
+| operations | [`migrate --status` compared the table that `import` leaves](bug-status-compared-what-import-leaves.md) | fixed |
 | operations | [The quickstart failed if it was followed in order](bug-the-quickstart-failed-in-order.md) | fixed |
 | operations | [`export` left out acknowledged commits or never ended, and `verify` refused a copy](bug-tools-mistake-a-running-cluster.md) | fixed |
 | operations | [Two copies of `migrate` ran a `CONCURRENTLY` file twice](bug-two-migrates-built-an-index-twice.md) | fixed |
