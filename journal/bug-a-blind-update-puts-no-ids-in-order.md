@@ -43,6 +43,8 @@ We did not build the other way, in which COMMIT draws afresh. It would keep a bu
 
 ## What it costs
 
+[A later fix](bug-payments-that-draw-ids-all-but-stopped.md) took the lock from whole transactions, and most of the deadlocks from open ones.
+
 A busy row now commits once for each round trip to the bucket in this pattern, as it does under FOR UPDATE. In the simulator, 24 clients on two rows in two databases stored about 10 entries a second for the busier one, none out of order and with no error.
 Four of them used `RETURNING`, under a `lock_timeout` of 10 s, and the longest transaction took 4.6 s. That is one seed. We did not repeat the runs on real nodes.
 

@@ -373,6 +373,11 @@ pub trait Transaction: Send + 'static {
         false
     }
 
+    /// Whether its COMMIT may give it other ids, since it has drawn them after changes that it has not [locked](Terms::locks_changes).
+    fn has_drawn_without_locks(&self) -> bool {
+        false
+    }
+
     /// Whether it has looked for free rows by what other rows hold. COMMIT can keep to what it found only if all its
     /// statements have run before.
     fn has_consulted_tables(&self) -> bool {

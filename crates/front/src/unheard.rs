@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use host::Set;
 use parking_lot::Mutex;
-use sql::Answer;
+use sql::{Answer, CurrentValues};
 
 /// A statement is known by its seed. Clones are the same list only once something has been added.
 #[derive(Clone, Default)]
@@ -17,6 +17,8 @@ pub struct Unheard(Option<Arc<Mutex<List>>>);
 struct List {
     queries: Set<u64>,
     revised: BTreeMap<u64, Answer>,
+    /// What revised answers had drawn, and what they have instead.
+    draws: Vec<(CurrentValues, CurrentValues)>,
 }
 
 impl Unheard {
@@ -31,6 +33,16 @@ impl Unheard {
 
     pub fn revise(&self, query: u64, answer: Answer) {
         self.0.as_ref().expect("only a listed answer is revised").lock().revised.insert(query, answer);
+    }
+
+    pub fn revise_draws(&self, old: CurrentValues, new: CurrentValues) {
+        self.0.as_ref().expect("only a listed answer is revised").lock().draws.push((old, new));
+    }
+
+    /// Brings what a session has learnt from the first answers up to date.
+    pub(crate) fn correct(&self, drew: &mut CurrentValues) {
+        let draws = self.0.as_ref().map(|list| std::mem::take(&mut list.lock().draws));
+        draws.iter().flatten().for_each(|(old, new)| drew.replace(old, new));
     }
 
     /// From now on its answer must stand. Returns any revision that has not been taken.

@@ -27,10 +27,18 @@ pub struct Party {
 impl Party {
     /// Also if somebody on the way waits for one that its wait does not name.
     pub fn may_wait_for(self, other: Self, all: &[LockWait]) -> bool {
+        self.comes_to(all, |wait| wait.blockers.is_empty() || wait.is_for(other))
+    }
+
+    pub fn waits_for(self, other: Self, all: &[LockWait]) -> bool {
+        self.comes_to(all, |wait| wait.is_for(other))
+    }
+
+    fn comes_to(self, all: &[LockWait], is_sought: impl Fn(&LockWait) -> bool) -> bool {
         let (mut seen, mut next) = (BTreeSet::new(), vec![self]);
         while let Some(party) = next.pop() {
             for wait in all.iter().filter(|wait| wait.waiter.is(party)) {
-                if wait.blockers.is_empty() || wait.blockers.iter().any(|blocker| blocker.is(other)) {
+                if is_sought(wait) {
                     return true;
                 }
                 next.extend(wait.blockers.iter().filter(|&&blocker| seen.insert(blocker)));
@@ -56,6 +64,10 @@ pub struct LockWait {
 impl LockWait {
     pub fn began(&self) -> i64 {
         self.since % GIVES_WAY
+    }
+
+    fn is_for(&self, party: Party) -> bool {
+        self.blockers.iter().any(|blocker| blocker.is(party))
     }
 
     pub fn blocking_processes(&self) -> Vec<u32> {

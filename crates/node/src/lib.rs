@@ -200,7 +200,16 @@ impl Node {
             };
             let mut drained = pin!(self.shared.front.drain_until(deadline));
             while is_of_use() && host.timeout(TICK, &mut drained).await.is_none() {}
-            while is_of_use() && incarnation.coordinator.locking.has_any_waiting() {
+            let has_waiters = || {
+                incarnation.coordinator.locking.has_any_waiting()
+                    || !self.shared.front.waits().list().is_empty()
+            };
+            // Those who wait for a row find within a tick that its database has moved. One more lets their refusals leave.
+            let had_waiters = has_waiters();
+            while is_of_use() && has_waiters() {
+                host.sleep(TICK).await;
+            }
+            if had_waiters {
                 host.sleep(TICK).await;
             }
         };

@@ -32,6 +32,9 @@ crate::tagged! {
         pub tables: Vec<catalog::Id>,
         /// If it was [asked for](crate::across::KeyWork::ListMissing). A replay need not find the same.
         pub missing_keys: Vec<crate::across::MissingKeys>,
+        /// A step has drawn [without locking](crate::Statement::draw_without_locks) the rows that its transaction had changed.
+        /// A replay need not find the same.
+        pub has_drawn_without_locks: bool,
     }
 }
 
@@ -50,6 +53,7 @@ impl Effects {
             failure: None,
             tables: Vec::new(),
             missing_keys: Vec::new(),
+            has_drawn_without_locks: false,
         };
         &NONE
     }
@@ -80,6 +84,7 @@ impl Effects {
             failure,
             tables,
             missing_keys,
+            has_drawn_without_locks,
         } = later;
         self.notices.extend(notices);
         match (&mut self.drew, drew) {
@@ -95,6 +100,7 @@ impl Effects {
         self.tables.extend(tables);
         self.missing_keys.extend(missing_keys);
         self.has_defined |= has_defined;
+        self.has_drawn_without_locks |= has_drawn_without_locks;
         self.may_have_deferred |= may_have_deferred;
         self.failure = self.failure.take().or(failure);
     }

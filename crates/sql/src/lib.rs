@@ -98,7 +98,7 @@ pub use permit::{denied_change, of_change};
 pub use privileges::Privileges;
 pub use rights::{Actor, Group, Permissions, Principal, RightsChange};
 pub use schema::schema_fingerprint;
-pub use sequence::{CurrentValues, Drawn, Hearing, Shortage, uses::Uses as SequenceUses};
+pub use sequence::{CurrentValues, Drawn, Hearing, LeftAt, Shortage, uses::Uses as SequenceUses};
 pub use sqlite::heap::make_every_table_a_heap;
 pub use staging::Staging;
 pub use statement::{

@@ -31,7 +31,9 @@ pub fn run(
     output: &mut Output,
     mut run_stretch: impl FnMut(&Image, &[&Statement], bool, &mut Output) -> Ended,
 ) -> Ended {
-    let stands_alone = |statement: &Statement| statement.flow != Flow::Run || statement.has_yet_to_hear();
+    let draws_afresh = statements.iter().any(|statement| statement.may_draw_afresh());
+    let listens = |it: &Statement| it.has_yet_to_hear() || draws_afresh && it.asks_what_was_drawn();
+    let stands_alone = |statement: &Statement| statement.flow != Flow::Run || listens(statement);
     if !statements.iter().any(|statement| stands_alone(statement)) {
         return run_stretch(base, statements, true, output);
     }
@@ -47,13 +49,18 @@ pub fn run(
             Flow::Run => (at + 1..statements.len()).find(begins_stretch).unwrap_or(statements.len()),
             Flow::Failed | Flow::RollBack => at + 1,
         };
+        let mut told = listens(first).then(|| first.clone());
+        if let Some(told) = told.as_mut().filter(|_| draws_afresh) {
+            hearing.correct(told, &output.answers[..first_unheard.min(output.answers.len())]);
+        }
+        if first.flow == Flow::Run && first.has_yet_to_hear() {
+            told = told.map(|it| hearing.told(it, &output.answers[first_unheard..]));
+        }
+        let first = told.as_ref().unwrap_or(first);
         let back = match first.flow {
             Flow::Run => {
-                let told = first
-                    .has_yet_to_hear()
-                    .then(|| hearing.told(first.clone(), &output.answers[first_unheard..]));
                 let mut stretch = statements[at..end].to_vec();
-                stretch[0] = told.as_ref().unwrap_or(first);
+                stretch[0] = first;
                 has_ended = end == statements.len();
                 match run_stretch(&image, &stretch, has_ended, output)? {
                     Ok(after) => image = after,

@@ -378,7 +378,7 @@ impl<'a> Transaction<'a> {
         } else if let Some(work) = KeyWork::of(statement) {
             return self.work_on_keys(work?, statement);
         } else if statement.only_locks_changes() {
-            self.connection.context().locks.lock_for_draw_elsewhere();
+            self.connection.context().locks.lock_for_draw_elsewhere(statement);
             // It tells nothing of the data, like any count but zero.
             return Ok(Answer::counted(Command::Update, 1));
         }

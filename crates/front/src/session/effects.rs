@@ -41,6 +41,7 @@ impl<B: Backend> Session<'_, B> {
             // These say how the run ended, and change nothing.
             pause: _,
             failure: _,
+            has_drawn_without_locks: _,
             // The cursor or portal that is yet to get the rows keeps them.
             tables: _,
             missing_keys,

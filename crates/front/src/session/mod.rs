@@ -624,7 +624,7 @@ impl<'a, B: Backend> Session<'a, B> {
         let mut lacks_locks = false;
         if let Some(savepoint) = &self.block.savepoint {
             self.owe_no_locks_since(savepoint.number);
-            lacks_locks = concerns_them_all(&error) && self.owes_locks();
+            lacks_locks = concerns_them_all(&error) && self.has_returned_unlocked_rows();
         }
         if concerns_them_all(&error) || self.block.savepoint.is_none() {
             self.end_checkpoint();

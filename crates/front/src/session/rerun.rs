@@ -7,8 +7,8 @@
 //! Nothing can be done twice that way. A conflict says for certain that nothing was committed. A checkpoint ends with any
 //! other end of its transaction, and when replies leave. It is spent by whatever would be done twice, such as a signal.
 //!
-//! It also goes back if a transaction only [seemed whole](super::lookahead), to lock the rows that its client is to hear of.
-//! One that cannot go back fails, beyond the reach of ROLLBACK TO.
+//! It also goes back if a transaction only [seemed whole](super::lookahead), to lock the rows that its client is to hear of, and
+//! those that its ids must follow. One that has returned rows and cannot go back fails, beyond the reach of ROLLBACK TO.
 
 use std::time::Duration;
 
@@ -201,6 +201,12 @@ impl<B: Backend> Session<'_, B> {
 
     /// Whether its replies must not leave yet, since the transaction is open and lacks locks.
     pub(super) fn owes_locks(&self) -> bool {
+        self.has_returned_unlocked_rows()
+            || self.checkpoint.is_some()
+                && self.block.interactive.as_ref().is_some_and(Transaction::has_drawn_without_locks)
+    }
+
+    pub(super) fn has_returned_unlocked_rows(&self) -> bool {
         self.checkpoint.as_ref().is_some_and(|it| it.runs.owes_locks.is_some())
             && self.block.has_written
             && self.block.interactive.as_ref().is_some_and(Transaction::holds_locks)
@@ -208,7 +214,7 @@ impl<B: Backend> Session<'_, B> {
 
     pub(super) async fn run_again_with_locks(&mut self) -> Result<()> {
         self.run_pending_in_passing().await?;
-        let owes_locks = self.owes_locks();
+        let (owes_locks, must_fail) = (self.owes_locks(), self.has_returned_unlocked_rows());
         let Some(Checkpoint { runs, locks, .. }) = self.checkpoint.as_mut().filter(|_| owes_locks) else {
             return Ok(());
         };
@@ -220,7 +226,10 @@ impl<B: Backend> Session<'_, B> {
             return Ok(());
         }
         self.end_checkpoint();
-        if matches!(self.block.status, Status::Failed(_)) {
+        // Its ids can stand, unless another draws before its COMMIT.
+        if !must_fail {
+            return Ok(());
+        } else if matches!(self.block.status, Status::Failed(_)) {
             self.fail_for_want_of_locks();
             return Ok(());
         }

@@ -187,7 +187,9 @@ impl<B: Backend> Session<'_, B> {
         if answers.is_empty() {
             return;
         }
+        let unheard = revisions.unheard.clone();
         let (mut drafts, old) = (std::mem::take(&mut revisions.drafts), self.replies.split_off(0));
+        unheard.correct(&mut self.drew);
         let kept = (std::mem::take(&mut self.drew), self.block.analyzing_since);
         let (mut copied, mut cursors) = (0, BTreeMap::new());
         for Draft { query, bytes, saying } in &mut drafts {

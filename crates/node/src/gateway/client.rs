@@ -46,6 +46,8 @@ pub struct Client {
     pub node: Arc<Incarnations>,
     /// The shards that the last interactive attempt read, if it failed.
     pub failed_on: Arc<Mutex<Vec<ShardId>>>,
+    /// Its next transaction is to lock the rows that its ids follow, even if it has arrived whole.
+    pub locks_for_draws: Arc<AtomicBool>,
     /// Those that it would need to run again.
     pub reservations: Arc<Mutex<Reservations>>,
     pub claim: Arc<std::sync::OnceLock<crate::rpc::claims::OpenClaim>>,
@@ -98,6 +100,7 @@ impl Client {
         Self {
             node,
             failed_on,
+            locks_for_draws: Arc::default(),
             reservations,
             claim,
             arrived_in,

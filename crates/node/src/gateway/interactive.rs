@@ -22,7 +22,11 @@ mod standby;
 mod steps;
 mod windows;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use front::{Cancel, Outcome, Reads, Routed, Terms, Transaction, Unheard};
 use protocol::{ShardId, Timestamp};
@@ -119,6 +123,8 @@ pub struct Interactive {
     spent: Duration,
     began: host::Instant,
     reservations: Reservations,
+    /// The last attempt drew without locks, and its COMMIT could not make up for that.
+    locks_for_draws: bool,
     /// The rights on sequences that it has only by its own definitions.
     own_rights: sql::SequenceUses,
     /// By their seeds, the statements that have stopped to ask their session. They come again, and keep the values reserved for them.
@@ -135,6 +141,7 @@ impl Interactive {
             claim: client.node.shared.claims.open(token),
             copied: copied::Copied::new(client.node.shared.host.now()),
             began: client.node.shared.host.now(),
+            locks_for_draws: client.locks_for_draws.swap(false, Relaxed),
             client,
             touched: Vec::new(),
             past_queries: Vec::new(),
@@ -243,7 +250,12 @@ impl Interactive {
         for statement in &mut statements {
             match self.stopped.remove(&statement.seed) {
                 Some(stopped) => statement.keep_grants_of(stopped),
-                None => statement.draw_only_grants(self.token.0),
+                None => {
+                    statement.draw_only_grants(self.token.0);
+                    if self.may_draw_without_locks(index) && statement.may_write() {
+                        statement.draw_without_locks();
+                    }
+                }
             }
         }
         self.touched[index].creates |= statements.iter().any(Statement::creates_database);
@@ -281,6 +293,10 @@ impl Interactive {
             if matches!(&answered, Err(Refusal::Short(..) | Refusal::Asks(_))) {
                 self.touched[index].steps.note_shortage();
             }
+            let follows_changes = matches!(&answered, Err(Refusal::Short(_, it)) if it.draws())
+                && self.has_changes_beside(index);
+            let must_lock = follows_changes && !draws::are_unlocked(&statements);
+            self.touched[index].steps.has_drawn_without_locks |= follows_changes && !must_lock;
             match answered {
                 Ok(results) => break results,
                 // A `setval` is never undone, so its argument must come from a version that is confirmed.
@@ -300,9 +316,9 @@ impl Interactive {
                         return Err(self.fail(index, Cause::Conflict.into()));
                     }
                 }
-                Err(Refusal::Short(_, shortage)) if shortage.draws() && self.has_changes_beside(index) => {
+                Err(Refusal::Short(..)) if must_lock => {
                     let has_drawn = statements.iter().any(Statement::has_drawn);
-                    Box::pin(self.lock_changes_beside(index, has_drawn, cancel)).await?
+                    Box::pin(self.lock_changes(index, has_drawn, cancel)).await?
                 }
                 Err(Refusal::Short(at, shortage)) if at < statements.len() => {
                     match Box::pin(self.reserve(index, &shortage, &mut statements, at, cancel)).await {
@@ -330,10 +346,14 @@ impl Interactive {
         };
         self.revise(&mut results);
         self.has_windows |= results.answers.iter().any(|answer| answer.window.is_some());
-        let touched = &mut self.touched[index];
-        touched.start_point = StartPoint::Overlay;
-        touched.steps.record(statements, &results, self.savepoints, &self.unheard);
+        self.touched[index].start_point = StartPoint::Overlay;
+        self.record(index, statements, &results);
         Ok(results)
+    }
+
+    fn record(&mut self, index: usize, statements: Vec<Statement>, results: &Results) {
+        let place = self.touched.iter().map(|touched| touched.steps.all.len()).sum();
+        self.touched[index].steps.record(statements, results, self.savepoints, place, &self.unheard);
     }
 
     /// The answers that a replay may change. A list of databases cannot be revised with them, and they must agree with it.
@@ -344,12 +364,8 @@ impl Interactive {
     /// For the results of a replay on which the transaction now stands.
     fn revise(&mut self, results: &mut Results) {
         let mut revised = host::Map::from_iter(results.take_revised());
-        let is_any = !revised.is_empty();
-        for step in self.touched.iter_mut().filter(|_| is_any).flat_map(|touched| &mut touched.steps.all) {
-            if let Some(answer) = revised.remove(&step.statement.seed) {
-                step.digest = answer.digest();
-                self.unheard.revise(step.statement.seed, answer);
-            }
+        if !revised.is_empty() {
+            self.touched.iter_mut().for_each(|touched| touched.steps.revise(&mut revised, &self.unheard));
         }
     }
 
@@ -427,14 +443,15 @@ impl Interactive {
         let is_first_read =
             !touched.revealed && reveal.when_settled && !statements.iter().all(Statement::may_write);
         let start_point = if is_first_read { StartPoint::Tip } else { touched.start_point };
-        match self.step_from(start_point, index, statements, reveal, cancel).await? {
-            Reply::Forgotten => {
-                self.step_from(StartPoint::Pinned, index, &[], UNSEEN, cancel).await?;
-                self.touched[index].steps.note_replay();
-                self.step_from(start_point, index, statements, reveal, cancel).await
-            }
-            reply => Ok(reply),
+        // Each new owner of its shard lacks the overlay.
+        for _ in 0..=following::MOST_MOVES {
+            match self.step_from(start_point, index, statements, reveal, cancel).await? {
+                Reply::Forgotten => self.step_from(StartPoint::Pinned, index, &[], UNSEEN, cancel).await?,
+                reply => return Ok(reply),
+            };
+            self.touched[index].steps.note_replay();
         }
+        Err(Cause::PinLost.into())
     }
 
     async fn step_from(
@@ -670,11 +687,13 @@ impl Interactive {
                 std::mem::take(&mut statements)
             });
             draft.parts.iter_mut().for_each(|part| part.interactive = Some(self.token));
+            self.let_draw_afresh(&mut draft);
             match self.client.finish(draft.plan(Goal::Commit), self.spent, cancel).await {
                 Err(refusal) if self.copied.is_cause_of(&refusal) => self.give_up_copies(),
                 results => break results,
             }
         };
+        results.as_ref().err().inspect(|refusal| self.note_refused_draws(refusal));
         if let Ok(results) = &mut results {
             self.revise(results);
             self.touched.iter_mut().for_each(|touched| touched.is_provisional = false);
@@ -780,6 +799,10 @@ impl Transaction for Interactive {
 
     fn holds_locks(&self) -> bool {
         self.touched.iter().any(|touched| touched.steps.may_hold_locks())
+    }
+
+    fn has_drawn_without_locks(&self) -> bool {
+        self.is_drawing_without_locks()
     }
 
     fn has_consulted_tables(&self) -> bool {

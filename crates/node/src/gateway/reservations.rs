@@ -4,7 +4,7 @@
 //! transaction that runs again after one is given the reservations of its first run, and must ask for the same.
 
 use protocol::ShardId;
-use sql::{Answer, Shortage};
+use sql::{Answer, LeftAt, Shortage};
 
 use crate::rpc::refusal::Cause;
 
@@ -24,6 +24,15 @@ pub struct Reservations {
 impl Reservations {
     pub fn note(&mut self, shard: ShardId, shortage: Shortage, answer: Answer) {
         self.used.push(Reserved { shard, shortage, answer });
+    }
+
+    pub fn left_at(&self, shard: &ShardId) -> LeftAt {
+        let mut left_at = LeftAt::default();
+        self.used
+            .iter()
+            .filter(|it| it.shard == *shard)
+            .for_each(|it| left_at.note(&it.shortage, &it.answer));
+        left_at
     }
 
     /// For the next run, if it must not make its own.

@@ -83,6 +83,14 @@ pub struct Step {
     pub is_undone: bool,
 }
 
+impl Step {
+    pub fn is_revised_by(&self, answer: &Answer) -> bool {
+        let outline =
+            if self.statement.may_draw_afresh() { Answer::outline_without_values } else { Answer::outline };
+        self.outline.is_some() && outline(answer) == self.outline
+    }
+}
+
 /// Where an interactive transaction stands on one shard. An image is named by how many steps had run when it was made.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Course {

@@ -40,6 +40,8 @@ const FIRM_TERM: Duration = Duration::from_secs(20);
 
 /// For so long a change waits for a row that only lingers with another transaction. In PostgreSQL it would not wait at all.
 const LINGERING_TERM: Duration = Duration::from_secs(5);
+/// For so long a transaction may keep its [turn](super::turns) at a row while it waits for nothing itself.
+const TURN_TERM: Duration = Duration::from_secs(2);
 
 fn patience_for(part: &Part, wanted: &Wanted) -> Duration {
     match (wanted.if_locked, wanted.timeout.map_or(part.terms.lock_timeout, NonZeroU32::new)) {
@@ -95,10 +97,17 @@ impl LockWaits {
         let waiter = Party { process: part.terms.process, transaction: Some(holder.transaction.0) };
         // A survey that showed a deadlock, which the next must confirm.
         let mut suspicion: Option<Arc<[LockWait]>> = None;
+        // When the one whose turn it is was last seen to wait.
+        let mut excused_at = began;
+        // No statement fails for a wait that its answers do not need.
+        let spare_time = patience.min(timeout.unwrap_or(Duration::MAX) / 2);
         loop {
             let now = self.host.now();
-            if now - began >= LINGERING_TERM.min(patience).min(timeout.unwrap_or(Duration::MAX) / 2) {
+            if now - began >= LINGERING_TERM.min(spare_time) {
                 holder.end_lingering(wanted.target);
+            }
+            if now - began >= spare_time {
+                holder.end_turn_of(holder.transaction, wanted.target);
             }
             let (blockers, waited) = (holder.blockers(wanted.target, now), now - began);
             if blockers.is_empty() {
@@ -137,6 +146,23 @@ impl LockWaits {
                 for firm in blockers.iter().filter(|it| it.0.is_firm && party(it).may_wait_for(waiter, &all))
                 {
                     holder.oust(firm.0, wanted.target);
+                }
+            }
+            let turn = holder.turn_before_ours(wanted.target).filter(|_| waited >= DEADLOCK_TIMEOUT / 4);
+            if let Some(ahead) = blockers.iter().find(|it| Some(it.0.transaction) == turn) {
+                let all = tokio::select! {
+                    biased;
+                    () = granted.notified() => continue,
+                    all = self.on_all_nodes(DEADLOCK_TIMEOUT / 4) => all,
+                };
+                if party(ahead).waits_for(waiter, &all) {
+                    holder.end_turn_of(holder.transaction, wanted.target);
+                    continue;
+                } else if all.iter().any(|it| it.waiter.process == ahead.0.process) {
+                    excused_at = now;
+                } else if now - excused_at.max(ahead.1) >= TURN_TERM {
+                    holder.end_turn_of(ahead.0.transaction, wanted.target);
+                    continue;
                 }
             }
             // A cycle that only the order of a queue closes is undone before any of its members gives up.

@@ -42,6 +42,7 @@ pub mod standby;
 pub mod state;
 pub mod storage;
 pub mod streams;
+mod turns;
 mod underway;
 pub mod unowned;
 pub mod uploads;

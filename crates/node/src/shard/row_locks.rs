@@ -13,7 +13,8 @@
 //! it, but whoever changes it waits for a while, and then goes on without an error.
 //!
 //! Those who have changed a row side by side take it [alone](Mode::BEFORE_DRAW) to draw from a sequence. Such a row is seldom
-//! free, so its waiters keep their places: newcomers who passed them would starve whoever wants to lock it.
+//! free, so its waiters keep their places: newcomers who passed them would starve whoever wants to lock it. Where that is the
+//! rule, they take [turns](super::turns) from the start.
 
 use std::{
     collections::BTreeSet,
@@ -34,7 +35,7 @@ use sql::{
 };
 use tokio::sync::Notify;
 
-use super::past_holders::PastHolders;
+use super::{past_holders::PastHolders, turns::Turns};
 use crate::rpc::plan::{Claim, Granted, LockTransfer, Part, Token};
 
 /// So many of those in a waiter's way are named.
@@ -67,6 +68,8 @@ struct Entry {
     is_given_back: bool,
     /// Nobody passes it while it waits for a row.
     keeps_place: bool,
+    /// It is for a change, and does not share its row with another that says so.
+    takes_turn: bool,
 }
 
 impl Entry {
@@ -83,6 +86,7 @@ impl Entry {
             skips,
             is_given_back: false,
             keeps_place: false,
+            takes_turn: false,
         }
     }
 
@@ -99,7 +103,7 @@ impl Entry {
 fn obstacles<'q>(
     queue: &'q [Entry],
     place: usize,
-    &Entry { by, mode, skips, .. }: &Entry,
+    &Entry { by, mode, skips, takes_turn, .. }: &Entry,
     target: Target,
 ) -> impl Iterator<Item = usize> + use<'q> {
     let is_row = matches!(target, Target::Row(_));
@@ -108,7 +112,7 @@ fn obstacles<'q>(
         let other = &queue[at];
         let is_rival = other.by.transaction != by.transaction && other.by.node.or(by.node).is_some();
         is_rival
-            && other.mode.excludes(mode)
+            && (other.mode.excludes(mode) || other.takes_turn && takes_turn)
             && match other.waiter {
                 None if other.lingers() => mode.is_blind(),
                 None if other.is_given_back => skips,
@@ -143,11 +147,23 @@ struct State {
     queues: Map<Target, Vec<Entry>>,
     holders: Map<Token, (Weak<Holder>, Requests)>,
     waits: u64,
+    turns: Turns,
 }
 
 impl State {
     fn has_asked(&self, transaction: Token, target: Target) -> bool {
         self.queues.get(&target).into_iter().flatten().any(|it| it.by.transaction == transaction)
+    }
+
+    fn note_needless_turns(&mut self, transaction: Token) {
+        let asked = self.holders.get(&transaction).into_iter().flat_map(|(_, asked)| asked);
+        let tables = asked.filter_map(|(target, _)| {
+            let own = || {
+                self.queues.get(target).into_iter().flatten().filter(|it| it.by.transaction == transaction)
+            };
+            own().find(|it| it.takes_turn).filter(|_| !own().any(|it| it.mode.stops_writers()))?.table
+        });
+        BTreeSet::from_iter(tables).into_iter().for_each(|table| self.turns.note_needless(table));
     }
 
     fn release(&mut self, transaction: Token, steps: Range<usize>, is_kept: impl Fn(Target, usize) -> bool) {
@@ -282,7 +298,10 @@ impl RowLocks {
         let locked =
             asked.map(|it| (it.0, table_of(&it.0))).chain(passed.map(|it| (it.target, Some(it.table))));
         self.past_holders.add(locked, version);
-        transaction.inspect(|&transaction| state.release(transaction, ALL_STEPS, |_, _| false));
+        if let Some(transaction) = transaction {
+            state.note_needless_turns(transaction);
+            state.release(transaction, ALL_STEPS, |_, _| false);
+        }
     }
 
     /// What the open transactions hold, for the shard's next owner.
@@ -323,16 +342,23 @@ impl Holder {
     }
 
     pub fn ask(&self, by: Claimant, wanted @ &Wanted { target, mode, .. }: &Wanted, step: usize) -> Asked {
-        let State { queues, holders, waits, .. } = &mut *self.locks.state.lock();
+        let State { queues, holders, waits, turns } = &mut *self.locks.state.lock();
         let queue = queues.entry(target).or_insert_with(|| Vec::with_capacity(1));
-        if is_held(queue, by, mode) {
+        // A step that runs again has waited already, even if one that shares its row has drawn since.
+        let is_granted = |it: &Entry| it.is_held_by(by) && (it.mode, it.step) == (mode, step);
+        if is_held(queue, by, mode) || by.node.is_some() && queue.iter().any(is_granted) {
             return Asked::HeldAlready;
+        } else if wanted.is_before_draw() {
+            turns.note_draw(wanted.table);
         }
-        let entry = Entry::new(by, wanted, step);
+        let is_open_change = by.node.is_some() && mode.is_blind() && matches!(target, Target::Row(_));
+        let takes_turn = is_open_change
+            && (turns.are_taken_in(wanted.table) || queue.iter().any(|it| it.mode == Mode::BEFORE_DRAW));
+        let entry = Entry { takes_turn, ..Entry::new(by, wanted, step) };
         let waiter = obstacles(queue, queue.len(), &entry, target).next().map(|_| Arc::new(Notify::new()));
         *waits += u64::from(waiter.is_some());
         queue.push(Entry { waiter: waiter.clone(), ..entry });
-        if queue.iter().any(|it| it.mode == Mode::BEFORE_DRAW) {
+        if queue.iter().any(|it| it.mode == Mode::BEFORE_DRAW || it.takes_turn) {
             queue.iter_mut().for_each(|it| it.keeps_place = true);
         }
         holders.entry(self.transaction).or_default().1.push((target, step));
@@ -353,6 +379,7 @@ impl Holder {
                 skips,
                 is_given_back,
                 keeps_place: false,
+                takes_turn: false,
             });
             holders.entry(self.transaction).or_default().1.push((target, step));
         }
@@ -386,6 +413,23 @@ impl Holder {
             && let Some(at) = self.place_in(queue)
         {
             queue[..=at].rotate_right(1);
+            admit_waiters(queue, target);
+        }
+    }
+
+    /// Whose turn it is at a row where this transaction waits for its own.
+    pub fn turn_before_ours(&self, target: Target) -> Option<Token> {
+        let state = self.locks.state.lock();
+        let queue = state.queues.get(&target)?;
+        let own = self.place_in(queue).filter(|&at| queue[at].takes_turn)?;
+        let mut held = obstacles(queue, 0, &queue[own], target).map(|at| &queue[at]);
+        held.find(|it| it.takes_turn).map(|it| it.by.transaction)
+    }
+
+    /// From now on that transaction shares the row with those who only change it.
+    pub fn end_turn_of(&self, transaction: Token, target: Target) {
+        if let Some(queue) = self.locks.state.lock().queues.get_mut(&target) {
+            queue.iter_mut().for_each(|it| it.takes_turn &= it.by.transaction != transaction);
             admit_waiters(queue, target);
         }
     }

@@ -48,6 +48,7 @@ pub struct Ran {
     pub results: Results,
     /// `None` after an error.
     pub image: Option<Image>,
+    /// Its own statements are counted from 1 here, and 0 stands for all its earlier steps.
     pub drawn: Vec<Drawn>,
     /// See [`sql::Run::unanswered`].
     pub unanswered: Option<Box<sql::Answer>>,
@@ -67,6 +68,13 @@ pub struct Short {
     pub shortage: Box<sql::Shortage>,
     /// See [`sql::locks::PartialRun::tentative`].
     pub tentative: usize,
+}
+
+impl Short {
+    /// The step is to give up all its values, and ask for new ones.
+    pub fn of_no_values() -> Self {
+        Self { index: 0, shortage: sql::Shortage::of_no_values().into(), tentative: 0 }
+    }
 }
 
 impl From<Short> for Refusal {
@@ -147,7 +155,7 @@ impl Ran {
     /// As if the statement at this index had failed.
     pub fn fail_at(&mut self, index: usize, error: SqlError) {
         self.results.answers.truncate(index);
-        self.drawn.retain(|drawn| drawn.statement < index);
+        self.drawn.retain(|drawn| drawn.statement <= index);
         (self.results.error, self.image, self.unanswered) = (Some(error), None, None);
         (self.short, self.results.unanswered) = (None, None);
     }
@@ -246,7 +254,7 @@ impl Runner {
         drawn: &[Drawn],
         reached: usize,
     ) -> Result<Option<Change>, Refusal> {
-        let kept = Drawn::latest(drawn.iter().filter(|drawn| drawn.statement < reached));
+        let kept = Drawn::latest(drawn.iter().filter(|drawn| drawn.statement <= reached));
         let statements: Vec<_> = kept.map(|drawn| drawn.restoration()).collect();
         if statements.is_empty() {
             return Ok(None);
@@ -516,6 +524,9 @@ impl Runner {
                 if goal == Goal::Commit
                     && ran.may_have_drawn_too_early(part)
                     && (has_lost_locks() || lacks_lock())
+                    || goal == Goal::Commit
+                        && ran.footprint.has_drawn_without_locks()
+                        && ran.footprint.has_overtaken_draws()
                 {
                     return Err(Cause::Conflict.into());
                 }
@@ -854,14 +865,14 @@ fn perform_once(
     for step in earlier {
         match again.next() {
             Some(answer) if answer.digest() == step.digest => {}
-            Some(answer) if step.outline.is_some() && answer.outline() == step.outline => {
+            Some(answer) if step.is_revised_by(&answer) => {
                 revised.get_or_insert_default().add(step.statement.seed, answer)
             }
             _ => return Err(Halt::Conflict),
         }
     }
     drop(again);
-    drawn.iter_mut().for_each(|drawn| drawn.statement = drawn.statement.saturating_sub(earlier.len()));
+    drawn.iter_mut().for_each(|drawn| drawn.statement = (drawn.statement + 1).saturating_sub(earlier.len()));
     let (image, error) = result.map_or_else(|error| (None, Some(error)), |image| (Some(image), None));
     Ok(Ran {
         results: Results { answers, error, revised, unanswered: None },

@@ -34,7 +34,7 @@ use crate::{
     shard::{
         copies::Copies,
         pins::{Basis, Pin, Pins},
-        run::{Effort, Ran, Runner},
+        run::{Effort, Ran, Runner, Short},
         state::{Shard, State},
     },
     shared::{Context, Shared},
@@ -210,6 +210,10 @@ impl Overlays {
                 .await?;
             match taken {
                 Taken::All => break (pin, image, ran),
+                Taken::AfterDrawing => {
+                    ran.short = Some(Short::of_no_values().into());
+                    break (pin, image, ran);
+                }
                 Taken::Refused(index @ 1.., error) if reveal.when_settled => {
                     ran.fail_at(index, error);
                     break (pin, image, ran);
@@ -234,7 +238,8 @@ impl Overlays {
             return Ok(Reply::Withheld);
         }
         // Any other may yet be withheld, and its joint snapshot must then be checked.
-        if ran.short.is_some() || reveal.when_settled || start_point == StartPoint::Newest {
+        let is_told = reveal.when_settled || start_point == StartPoint::Newest;
+        if ran.short.is_some() || is_told && !part.statements.is_empty() {
             pin.locks.iter().for_each(|holder| holder.is_interrupted.store(ran.short.is_some(), SeqCst));
         }
         if let Some(short) = ran.short {

@@ -6,6 +6,7 @@ mod failed_commits;
 mod leavers;
 mod ledgers;
 mod new_tables;
+mod payments;
 mod sequences;
 mod slow_writers;
 

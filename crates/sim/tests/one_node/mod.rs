@@ -34,9 +34,19 @@ pub fn with_tuning(
     tuning: node::Tuning,
     story: impl AsyncFnOnce(&Cluster),
 ) {
+    with_bucket(Latency::S3, pages, machines, tuning, story);
+}
+
+pub fn with_bucket(
+    latency: Latency,
+    pages: pages::Tuning,
+    machines: usize,
+    tuning: node::Tuning,
+    story: impl AsyncFnOnce(&Cluster),
+) {
     let executor = Executor::new(1);
     let mut setup = Setup::draw(&executor.dice);
-    (setup.shape.nodes, setup.bucket_latency, setup.pages) = (machines, Latency::S3, pages);
+    (setup.shape.nodes, setup.bucket_latency, setup.pages) = (machines, latency, pages);
     setup.node = node::Tuning { threads_may_block: false, ..tuning };
     let cluster = Cluster::new(&executor, setup);
     let ended = executor.block_on(async {

@@ -10,6 +10,9 @@
 //! A value is in order only if those locks have been held ever since it was reserved. A step that comes to a draw without
 //! one of them [gives its values up](Notes::before_draw). A transaction that has lost its locks after a value was used
 //! [may not take them again](Footprint::has_drawn_under_locks).
+//!
+//! A transaction that arrived whole takes none of these locks. It only [says](crate::Effects::has_drawn_without_locks) that
+//! it has left them out.
 
 use std::mem;
 
@@ -18,16 +21,20 @@ use super::{
     notes::MOST_ROWS,
 };
 use crate::{
-    Arguments, Effect, Statement,
+    Answer, Arguments, Effect, Statement,
     catalog::{Id, Sequence},
 };
 
 const LOCK_CHANGES: &str = "-- lock the changed rows";
+/// The changes of any later steps are locked together.
+const MOST_STARTS: usize = 256;
 
 /// What an open transaction has changed since it last drew, without reading it back.
 #[derive(Clone, Default)]
 pub(super) struct Changes {
     pub rows: List,
+    /// The seeds of the steps that may have changed them, each with how many came before it.
+    starts: Vec<(u64, usize)>,
     /// The tables in which it has changed more rows than are listed.
     tables: Vec<Id>,
     /// How often it has locked them.
@@ -38,6 +45,8 @@ pub(super) struct Changes {
     are_relied_on: bool,
     /// They were taken for a draw in another database, which has been made by the time of the next statement.
     are_for_elsewhere: bool,
+    /// It has drawn without the locks that they called for.
+    are_passed_over: bool,
 }
 
 /// What the statement at hand has done about its draws.
@@ -47,6 +56,10 @@ pub(super) struct Drawing {
     is_granted: bool,
     /// It has wanted a lock that its transaction does not hold yet.
     lacks_lock: bool,
+    /// See [`Statement::draw_without_locks`].
+    waives_locks: bool,
+    /// It has left some out, in its first run.
+    has_waived_locks: bool,
 }
 
 /// The latest value that steps have been given of one sequence.
@@ -81,6 +94,10 @@ impl Footprint {
 
     pub fn has_drawn_under_locks(&self) -> bool {
         self.changes.are_relied_on
+    }
+
+    pub fn has_drawn_without_locks(&self) -> bool {
+        self.changes.are_passed_over
     }
 
     pub fn has_overtaken_draws(&self) -> bool {
@@ -126,9 +143,19 @@ impl Notes {
         }
     }
 
-    pub(super) fn begin_draws(&mut self) {
-        self.drawing = Drawing::default();
-        self.footprint.changes.rely_if(self.footprint.changes.are_for_elsewhere);
+    pub(super) fn begin_draws(&mut self, statement: &Statement) {
+        self.drawing = Drawing { waives_locks: statement.draws_without_locks(), ..Drawing::default() };
+        let changes = &mut self.footprint.changes;
+        changes.rely_if(changes.are_for_elsewhere);
+        if statement.is_step() && statement.may_write() && changes.starts.len() < MOST_STARTS {
+            changes.starts.push((statement.seed, changes.rows.len()));
+        }
+    }
+
+    pub(super) fn report_draws(&mut self, answer: &mut Answer) {
+        if mem::take(&mut self.drawing.has_waived_locks) {
+            answer.effects_mut().has_drawn_without_locks = true;
+        }
     }
 
     /// Before a step draws from a sequence that others use. Returns whether values that are reserved already may be used.
@@ -148,7 +175,7 @@ impl Notes {
         draws.push(Draw {
             sequence: sequence.id,
             value,
-            follows_change: changes.locked.len() > 0,
+            follows_change: changes.locked.len() > 0 || self.drawing.waives_locks,
             has_gap: earlier.is_some_and(|it| it.has_gap || skips(&it)),
             is_overtaken,
         });
@@ -156,14 +183,30 @@ impl Notes {
         self.drawing.is_granted = true;
     }
 
-    pub fn lock_for_draw_elsewhere(&mut self) {
+    /// For [`Statement::lock_changes`].
+    pub fn lock_for_draw_elsewhere(&mut self, statement: &Statement) {
+        let changes = &mut self.footprint.changes;
+        let end = changes.starts.iter().position(|it| Some(it.0) == statement.first_left_unlocked());
+        let starts = changes.starts.split_off(end.unwrap_or(changes.starts.len()));
+        let count = starts.first().map_or(changes.rows.len(), |it| it.1);
+        let later = changes.rows.split_off(count);
+        self.drawing = Drawing::default();
         self.lock_changes();
-        self.footprint.changes.are_for_elsewhere = true;
+        let changes = &mut self.footprint.changes;
+        changes.starts = starts.into_iter().map(|(seed, before)| (seed, before - count)).collect();
+        (changes.rows, changes.are_for_elsewhere) = (later, true);
     }
 
     fn lock_changes(&mut self) {
         let changes = &mut self.footprint.changes;
         changes.lockings = changes.lockings.wrapping_add(1);
+        if self.drawing.waives_locks {
+            let is_any = changes.rows.len() > 0 || !changes.tables.is_empty();
+            changes.are_passed_over |= is_any;
+            self.drawing.has_waived_locks |= is_any && !self.is_replay();
+            return;
+        }
+        changes.starts.clear();
         let (rows, tables) = (mem::take(&mut changes.rows), mem::take(&mut changes.tables));
         let on_table = |table| Wanted::on_table(table, Mode::BEFORE_DRAW, IfLocked::Wait);
         for wanted in
@@ -199,10 +242,13 @@ impl Wanted {
 
 impl Statement {
     /// A step that locks what its transaction has changed here, as it is about to draw in another database. From format 14 on.
-    pub fn lock_changes(latest: &Self, seed: u64) -> Self {
+    /// From format 15 on, it may leave out the changes of the step with the seed `until`, and of those after it.
+    pub fn lock_changes(latest: &Self, until: Option<u64>, seed: u64) -> Self {
         let &Self { now, confined_to, privileges, timeout, .. } = latest;
         let (role, naming) = (latest.role.clone(), latest.naming.clone());
-        let mut own = Self::new(LOCK_CHANGES.into(), Arguments::default(), Effect::Write);
+        let mut arguments = Arguments::default();
+        until.inspect(|seed| arguments.push_number(&seed.to_string()));
+        let mut own = Self::new(LOCK_CHANGES.into(), arguments, Effect::Write);
         own.sender.sends_views = latest.sender.sends_views;
         Self { now, seed, confined_to, privileges, timeout, role, naming, ..own }
     }
@@ -210,6 +256,11 @@ impl Statement {
     /// Whether it is a step that has drawn, or has locked for a draw in another database.
     pub fn has_drawn(&self) -> bool {
         self.only_locks_changes() || self.grants.as_ref().is_some_and(|it| it.has_values())
+    }
+
+    /// For a step that [locks changes](Self::lock_changes).
+    pub fn first_left_unlocked(&self) -> Option<u64> {
+        str::from_utf8(self.arguments.iter().next()?.bytes?).ok()?.parse().ok()
     }
 
     pub fn only_locks_changes(&self) -> bool {

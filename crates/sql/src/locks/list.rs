@@ -32,6 +32,15 @@ impl List {
         }
     }
 
+    /// Keeps the first so many, and returns the rest.
+    pub fn split_off(&mut self, count: usize) -> Self {
+        let mut first = Vec::from_iter(self.iter());
+        let of = |recent: Vec<Wanted>| Self { earlier: Vec::new(), count: recent.len(), recent };
+        let rest = of(first.split_off(count));
+        *self = of(first);
+        rest
+    }
+
     /// Before it is copied.
     pub fn share(&mut self) {
         if self.recent.len() > MOST_RECENT {

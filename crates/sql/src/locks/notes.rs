@@ -112,7 +112,7 @@ impl Notes {
             ..OfStatement::default()
         };
         self.footprint.is_of_steps |= self.own.is_step;
-        self.begin_draws();
+        self.begin_draws(statement);
         self.begin_plan(plan, 0, &[]);
     }
 
@@ -141,6 +141,7 @@ impl Notes {
     pub fn list_in(&mut self, answer: &mut Answer) {
         let OfStatement { wanted, undone, searches, .. } = mem::take(&mut self.own);
         self.lacking.iter_mut().for_each(|lacking| lacking.looks_ahead = true);
+        self.report_draws(answer);
         answer.guarded = undone.filter(|_| !wanted.is_empty()).map(|ranges| {
             let is_undone = |at: usize| {
                 let range = ranges.get(ranges.partition_point(|range| range.end <= at));

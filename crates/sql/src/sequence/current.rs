@@ -51,6 +51,19 @@ impl CurrentValues {
         }
     }
 
+    pub(super) fn blank(&mut self) {
+        self.values.values_mut().for_each(|(_, value)| *value = 0);
+    }
+
+    /// For a statement that has drawn [afresh](super::afresh). What has been drawn after it stays.
+    pub fn replace(&mut self, old: &Self, new: &Self) {
+        for (id, own) in &mut self.values {
+            if let Some(new) = new.values.get(id).filter(|_| old.values.get(id) == Some(own)) {
+                *own = *new;
+            }
+        }
+    }
+
     pub fn add(&mut self, later: &Self) {
         if later.is_partial {
             return self.forget();
@@ -65,9 +78,22 @@ impl CurrentValues {
 pub struct Hearing {
     values: Option<CurrentValues>,
     heard: usize,
+    /// The latest values of the earlier steps, and how many of those have been heard.
+    of_steps: (BTreeMap<Id, (u64, i64)>, usize),
 }
 
 impl Hearing {
+    /// Its session has told it of the values that earlier steps drew at first. These answers may have [others](super::afresh).
+    pub(crate) fn correct(&mut self, statement: &mut Statement, of_steps: &[Answer]) {
+        let (latest, heard) = &mut self.of_steps;
+        let unheard = &of_steps[std::mem::replace(heard, of_steps.len())..];
+        latest.extend(unheard.iter().flat_map(|it| &it.effects().drew).flat_map(|it| &it.values));
+        let told = statement.naming.session.as_mut().and_then(|session| session.drew.as_mut());
+        for (id, own) in told.into_iter().flat_map(|it| &mut it.values) {
+            *own = latest.get(id).copied().filter(|(name, _)| *name == own.0).unwrap_or(*own);
+        }
+    }
+
     /// `answers` are those of the batch so far.
     pub fn told(&mut self, mut statement: Statement, answers: &[Answer]) -> Statement {
         if let Some(drew) = statement.naming.session.as_mut().and_then(|session| session.drew.as_mut()) {

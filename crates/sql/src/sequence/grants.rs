@@ -53,6 +53,11 @@ pub(super) enum Want {
 }
 
 impl Shortage {
+    /// Has a step [give up](Self::void) all its values, whichever sequences they are of. From format 14 on.
+    pub fn of_no_values() -> Self {
+        Self { sequence: 0, life: 0, calls: vec![1], want: Want::Void(Vec::new()), confined_to: None }
+    }
+
     fn want(&self) -> &Want {
         if let Want::Provided(want, _) = &self.want { want } else { &self.want }
     }
@@ -85,7 +90,7 @@ impl Shortage {
                 match grant.given {
                     Given::Settings if unused > 0 => return None,
                     Given::Values { .. } => grant.left = grant.left.checked_sub(unused)?,
-                    Given::Settings | Given::Position { .. } => {}
+                    Given::Settings | Given::Position { .. } | Given::NoLocks | Given::KeptAt(_) => {}
                 }
             }
         }
@@ -126,7 +131,7 @@ impl Shortage {
     }
 
     /// Where the reservation has left the counter, if it moved that.
-    fn moved_to(&self, reserved: &Answer) -> Option<Position> {
+    pub(super) fn moved_to(&self, reserved: &Answer) -> Option<Position> {
         match *self.want() {
             Want::Values => {
                 let [next, increment, count, _] = numbers(reserved)?;
@@ -135,6 +140,11 @@ impl Shortage {
             Want::Setting(position) => Some(position),
             Want::Position(_) | Want::Readings(_) | Want::Provided(..) | Want::Void(_) => None,
         }
+    }
+
+    /// If the reservation has drawn values, the one that comes before them.
+    pub(super) fn value_before(&self, reserved: &Answer) -> Option<i64> {
+        numbers(reserved).filter(|_| self.draws()).map(|[next, increment, ..]| next.wrapping_sub(increment))
     }
 
     /// Shares out what [`Shortage::reservation`] returned. `statements` begin with the one that stopped.
@@ -206,9 +216,19 @@ struct Grant {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 enum Given {
-    Values { next: i64, increment: i64 },
+    Values {
+        next: i64,
+        increment: i64,
+    },
     Settings,
-    Position { seen: Option<Position>, real: Position },
+    Position {
+        seen: Option<Position>,
+        real: Position,
+    },
+    /// It is for no counter, and says that the values need no locks, since they may be drawn [afresh](super::afresh). From format 15 on.
+    NoLocks,
+    /// The values are kept only if the counter stands here. From format 15 on.
+    KeptAt(Option<Position>),
 }
 
 impl Grants {
@@ -218,6 +238,35 @@ impl Grants {
 
     pub fn none(transaction: u64) -> Self {
         Self { transaction, given: Vec::new(), known: Positions::default(), took: None }
+    }
+
+    pub(super) fn waive_locks(&mut self) {
+        self.given.push(Grant { sequence: 0, life: 0, left: 0, given: Given::NoLocks });
+    }
+
+    pub(super) fn waives_locks(&self) -> bool {
+        self.given.iter().any(|it| matches!(it.given, Given::NoLocks))
+    }
+
+    /// `position` is given a counter's life.
+    pub(super) fn keep_only_at(&mut self, position: impl Fn(i64) -> Option<Position>) {
+        let values = self.given.iter().filter(|it| matches!(it.given, Given::Values { .. }));
+        let counters = BTreeSet::from_iter(values.map(|it| (it.sequence, it.life)));
+        let condition =
+            |(sequence, life)| Grant { sequence, life, left: 0, given: Given::KeptAt(position(life)) };
+        self.given.extend(counters.into_iter().map(condition));
+    }
+
+    pub(super) fn may_be_replaced(&self) -> bool {
+        self.given.iter().any(|it| matches!(it.given, Given::KeptAt(_)))
+    }
+
+    /// Whether this counter stands where its values are kept. `None` if they are kept anyway.
+    pub(super) fn stand_at(&mut self, counter: &Counter) -> Option<bool> {
+        self.of(counter).find_map(|grant| match grant.given {
+            Given::KeptAt(position) => Some(position == Some((counter.last, counter.called))),
+            _ => None,
+        })
     }
 
     /// Its statement has been rolled back. A counter that it redefined is gone, so a replay may as well begin that

@@ -14,6 +14,7 @@
 //! Creating, restarting or redefining a sequence begins a new *life* of its counter. That is rolled back,
 //! as in PostgreSQL, together with whatever was drawn in that life.
 
+mod afresh;
 mod current;
 mod grants;
 mod nested;
@@ -22,6 +23,7 @@ pub mod uses;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use afresh::LeftAt;
 pub use current::{CurrentValues, Hearing, currval};
 pub(crate) use grants::Grants;
 pub use grants::Shortage;
@@ -346,14 +348,20 @@ fn draw(context: &mut Context, id: Id) -> Result<i64> {
     let has_run_out = counters.lack.has_run_out(&counter);
     if let Some(grants) = counters.grants_for(&counter) {
         let is_in_order = context.locks.before_draw();
+        // The counter does not show a value whose reservation was lost, so such a one may be the later.
+        let hides_values = counter.ceiling.is_some_and(|ceiling| ceiling.era == OUTRUN);
+        let stands = grants.stand_at(&counter).map(|stands| stands && !hides_values);
+        if stands == Some(false) {
+            return Ok(counters.get(sequence.id).advance(sequence, 1, era)?.0);
+        }
         let too_early = if is_in_order { None } else { grants.unused_of(&counter).map(Want::Void) };
         if too_early.is_none()
             && let Some(value) = grants.draw(&counter).filter(|_| !has_run_out)
         {
-            // The counter does not show a value whose reservation was lost, so such a one may be the later.
-            let hides_values = counter.ceiling.is_some_and(|ceiling| ceiling.era == OUTRUN);
             let is_passed = counter.last.cmp(&value) == sequence.increment.cmp(&0);
-            context.locks.note_grant(sequence, value, is_passed || hides_values);
+            if stands.is_none() {
+                context.locks.note_grant(sequence, value, is_passed || hides_values);
+            }
             counters.lack.note_granted(&counter, (value, true));
             if counter.ceiling.is_some_and(|ceiling| ceiling.era != era) && value > counter.last {
                 counters.outrun.insert(id);

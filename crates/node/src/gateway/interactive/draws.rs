@@ -1,28 +1,47 @@
-//! Before a transaction draws from a sequence, it locks the rows that it has changed, so that ids follow those rows' changes.
-//! The owner of the sequence's shard sees to its own rows. Each other shard needs a step.
+//! How a transaction's ids come to follow the changes of the rows that it has changed before.
+//!
+//! One that stays open locks those rows before it draws, in the order in which it changed them. The owner of the sequence's
+//! shard sees to the last of its own. All others need a step.
+//!
+//! One that arrived whole locks nothing, and its COMMIT draws afresh if others have drawn since. Should that change more than
+//! replies, it runs again with the locks.
+
+use std::sync::atomic::Ordering::Relaxed;
 
 use front::Cancel;
 use sql::Statement;
 
 use super::Interactive;
-use crate::rpc::{message::Notice, refusal::Refusal};
+use crate::{
+    gateway::client::Draft,
+    rpc::{
+        message::Notice,
+        refusal::{Cause, Refusal},
+    },
+};
+
+const DRAWS_AFRESH_SINCE: u8 = 15;
 
 impl Interactive {
+    pub(super) fn may_draw_without_locks(&self, index: usize) -> bool {
+        let is_whole = !self.touched[index].terms.locks_changes;
+        is_whole && !self.locks_for_draws && pages::active_format() >= DRAWS_AFRESH_SINCE
+    }
+
     pub(super) fn has_changes_beside(&self, index: usize) -> bool {
         let mut others = self.touched.iter().enumerate().filter(|(at, _)| *at != index);
-        pages::active_format() >= 14 && others.any(|(_, touched)| touched.steps.unlocked_write().is_some())
+        pages::active_format() >= 14 && others.any(|(_, it)| it.steps.unlocked_writes().next().is_some())
     }
 
     /// For a step that has stopped for values, and is then to run again.
-    pub(super) async fn lock_changes_beside(
+    pub(super) async fn lock_changes(
         &mut self,
         index: usize,
         has_drawn: bool,
         cancel: &Cancel,
     ) -> Result<(), Refusal> {
-        // Locks are taken in the client's order, so that step gives up its own until it runs again, unless its values rest on them.
-        if !has_drawn && self.touched[..index].iter().any(|touched| touched.steps.unlocked_write().is_some())
-        {
+        // That step has taken its own shard's locks out of turn. It gives them up, unless its values rest on them.
+        if !has_drawn && self.earliest_unlocked(None).is_some_and(|(at, _)| at != index) {
             let touched = &self.touched[index];
             let (pin, shard, step) = (touched.pin, touched.shard.clone(), touched.steps.all.len());
             self.tell_owner(
@@ -30,15 +49,51 @@ impl Interactive {
                 Notice::Unlock { pin, transaction: self.token, shard, steps: step..step + 1 },
             );
         }
-        for other in (0..self.touched.len()).filter(|&other| other != index) {
-            let touched = &self.touched[other];
-            let Some(latest) = touched.steps.unlocked_write() else { continue };
-            let (shard, lock) =
-                (touched.shard.clone(), Statement::lock_changes(latest, self.client.token().0));
+        while self.has_changes_beside(index)
+            && let Some((at, _)) = self.earliest_unlocked(has_drawn.then_some(index))
+        {
+            // The last release locks all of a shard's changes at once.
+            let next =
+                self.earliest_unlocked(Some(at)).filter(|_| pages::active_format() >= 15 && !has_drawn);
+            let (touched, seed) = (&self.touched[at], self.client.token().0);
+            let (shard, lock) = (touched.shard.clone(), touched.steps.lock_writes(next.map(|it| it.1), seed));
             let results =
                 self.run_on(shard.clone(), vec![lock], true, cancel).await.map_err(|it| it.at(&shard))?;
             results.error.map_or(Ok(()), Err)?;
         }
         Ok(())
     }
+
+    /// The index of that write's shard, and its place among all the transaction's steps.
+    fn earliest_unlocked(&self, except: Option<usize>) -> Option<(usize, usize)> {
+        let shards = self.touched.iter().enumerate().filter(|(at, _)| Some(*at) != except);
+        shards.filter_map(|(at, it)| Some((at, it.steps.unlocked_writes().next()?.0))).min_by_key(|it| it.1)
+    }
+
+    /// For the parts of its COMMIT.
+    pub(super) fn let_draw_afresh(&self, draft: &mut Draft) {
+        for touched in self.touched.iter().filter(|it| it.steps.has_drawn_without_locks) {
+            let left_at = self.reservations.left_at(&touched.shard);
+            for part in draft.parts.iter_mut().filter(|it| it.shard == touched.shard) {
+                touched.steps.let_draw_afresh(&mut part.earlier, &left_at);
+                part.ran_on = None;
+            }
+        }
+    }
+
+    /// For a refusal of its COMMIT.
+    pub(super) fn note_refused_draws(&self, refusal: &Refusal) {
+        if matches!(refusal, Refusal::Retry(Cause::Conflict, _)) && self.is_drawing_without_locks() {
+            self.client.locks_for_draws.store(true, Relaxed);
+        }
+    }
+
+    pub(super) fn is_drawing_without_locks(&self) -> bool {
+        self.touched.iter().any(|it| it.steps.has_drawn_without_locks)
+    }
+}
+
+/// Whether their values need no locks.
+pub(super) fn are_unlocked(statements: &[Statement]) -> bool {
+    statements.iter().any(Statement::draws_without_locks)
 }

@@ -16,7 +16,7 @@ use crate::rpc::{
 };
 
 /// A step that waits for a row may see its shard move several times, as when each node is restarted in turn.
-const MOST_MOVES: usize = 8;
+pub(super) const MOST_MOVES: usize = 8;
 
 impl Interactive {
     /// Keeps the anchor that comes with the reply.
@@ -61,7 +61,7 @@ impl Interactive {
         // A step with no statements brings the overlay to where the transaction stands.
         let stepped = self.step(index, &[], super::UNSEEN, cancel).await;
         stepped.map_err(|refusal| self.fail(index, refusal))?;
-        self.touched[index].steps.record(Vec::new(), &Default::default(), self.savepoints, &self.unheard);
+        self.record(index, Vec::new(), &Default::default());
         self.client.describe_on(routed, pin, true, cancel).await
     }
 

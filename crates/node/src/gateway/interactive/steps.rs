@@ -1,7 +1,9 @@
 //! The statements that an interactive transaction has run on one shard, as a program that can be run again.
 
+use std::collections::BTreeMap;
+
 use front::Unheard;
-use sql::{Answer, Command, Flow, Statement};
+use sql::{Answer, Command, CurrentValues, Flow, LeftAt, Statement};
 use values::{SqlError, SqlState};
 
 use crate::rpc::plan::{Course, Results, Step};
@@ -20,8 +22,21 @@ struct Mark {
     first_step: usize,
 }
 
+/// What a step has told its session of its draws.
+struct Drew {
+    values: CurrentValues,
+    /// See [`Answer::outline_without_values`].
+    outline: Option<[u8; 16]>,
+}
+
 pub struct Steps {
     pub all: Vec<Step>,
+    /// The index of each that may write, and its place among the steps on all shards.
+    writes: Vec<(usize, usize)>,
+    /// By their indexes, for those whose answers may be revised.
+    drew: BTreeMap<usize, Drew>,
+    /// Some have drawn after a change, here or elsewhere, of a row that is not locked.
+    pub has_drawn_without_locks: bool,
     from: usize,
     marks: Vec<Mark>,
     /// The first step that has taken a lock which stops writers, and has not been undone.
@@ -35,6 +50,9 @@ impl Default for Steps {
     fn default() -> Self {
         Self {
             all: Vec::new(),
+            writes: Vec::new(),
+            drew: BTreeMap::new(),
+            has_drawn_without_locks: false,
             from: 0,
             marks: vec![Mark::default()],
             first_locker: None,
@@ -59,11 +77,50 @@ impl Steps {
         self.all.iter().any(|step| step.statement.may_write())
     }
 
-    /// Its latest write, unless it has locked its changes since.
-    pub fn unlocked_write(&self) -> Option<&Statement> {
-        let standing = self.all.iter().rev().filter(|step| !step.is_undone).map(|step| &step.statement);
-        let mut writes = standing.filter(|it| it.flow == Flow::Run && it.may_write());
-        writes.next().filter(|it| !it.only_locks_changes())
+    /// The writes whose changes no step has locked since, in order. Each has its place among the steps on all shards.
+    pub fn unlocked_writes(&self) -> impl Iterator<Item = (usize, &Statement)> {
+        let standing = |writes: std::ops::RangeFrom<usize>| {
+            let all = self.writes.iter().enumerate().skip(writes.start);
+            all.map(|(at, &(index, place))| (at, place, &self.all[index])).filter(|it| !it.2.is_undone)
+        };
+        let first =
+            standing(0..).rfind(|it| it.2.statement.only_locks_changes()).map_or(0, |(at, _, lock)| {
+                let until = lock.statement.first_left_unlocked();
+                let is_first = |&(index, _): &(usize, _)| Some(self.all[index].statement.seed) == until;
+                until.and_then(|_| self.writes[..at].iter().rposition(is_first)).unwrap_or(at)
+            });
+        standing(first..).map(|it| (it.1, &it.2.statement)).filter(|it| !it.1.only_locks_changes())
+    }
+
+    /// A step that locks the changes of those that came before this place, or of all.
+    pub fn lock_writes(&self, before: Option<usize>, seed: u64) -> Statement {
+        let (_, latest) = self.unlocked_writes().last().expect("there is something to lock");
+        // A session's own statements have no seed.
+        let is_later =
+            |(place, it): &(usize, &Statement)| before.is_some_and(|end| *place > end) && it.seed != 0;
+        Statement::lock_changes(latest, self.unlocked_writes().find(is_later).map(|it| it.1.seed), seed)
+    }
+
+    /// For a copy of them all.
+    pub fn let_draw_afresh(&self, steps: &mut [Step], left_at: &LeftAt) {
+        for (index, step) in steps.iter_mut().enumerate() {
+            step.statement.draw_afresh_if_overtaken(left_at);
+            if let Some(drew) = self.drew.get(&index).filter(|_| step.statement.may_draw_afresh()) {
+                step.outline = step.outline.and(drew.outline);
+            }
+        }
+    }
+
+    /// Puts new answers, by their statements' seeds, in place of those that have not been heard.
+    pub fn revise(&mut self, answers: &mut host::Map<u64, Answer>, unheard: &Unheard) {
+        for (index, step) in self.all.iter_mut().enumerate() {
+            let Some(answer) = answers.remove(&step.statement.seed) else { continue };
+            if let (Some(old), Some(new)) = (self.drew.get_mut(&index), &answer.effects().drew) {
+                unheard.revise_draws(std::mem::replace(&mut old.values, new.clone()), new.clone());
+            }
+            step.digest = answer.digest();
+            unheard.revise(step.statement.seed, answer);
+        }
     }
 
     pub fn has_consulted_tables(&self) -> bool {
@@ -91,12 +148,14 @@ impl Steps {
         self.from = self.all.len();
     }
 
-    /// Keeps statements with what they were answered. `savepoint` is the latest that has been made.
+    /// Keeps statements with what they were answered. `savepoint` is the latest that has been made, and `place` is how
+    /// many steps all shards have.
     pub fn record(
         &mut self,
         statements: Vec<Statement>,
         results: &Results,
         savepoint: u32,
+        place: usize,
         unheard: &Unheard,
     ) {
         // A lock that was not to be had says nothing of the data, and a replay would not meet it. But stored code can
@@ -124,6 +183,13 @@ impl Steps {
             }
             (statement.savepoint, statement.flow) = (savepoint, flow);
             let outline = unheard.has(statement.seed).then(|| answer.outline()).flatten();
+            if let Some(values) = answer.effects().drew.clone().filter(|_| outline.is_some()) {
+                self.drew.insert(self.all.len(), Drew { values, outline: answer.outline_without_values() });
+            }
+            if flow == Flow::Run && statement.may_write() {
+                self.writes.push((self.all.len(), place));
+                self.has_drawn_without_locks |= answer.effects().has_drawn_without_locks;
+            }
             self.all.push(Step { statement, digest: answer.digest(), outline, is_undone: false });
         }
         // Statements that ran together are under the same savepoints, so an error undoes them all.

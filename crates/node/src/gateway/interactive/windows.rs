@@ -69,7 +69,7 @@ impl Interactive {
         let (results, steps) = (results.into_inner(), &mut self.touched[index].steps);
         match results.answers.first() {
             // An error tells the client something of the data too.
-            None => steps.record(vec![statement], &results, self.savepoints, &Default::default()),
+            None => steps.record(vec![statement], &results, self.savepoints, 0, &Default::default()),
             Some(answer) if steps.all[at].statement.window() < Some(number) => {
                 (steps.all[at].statement, steps.all[at].digest) = (statement, answer.digest());
             }

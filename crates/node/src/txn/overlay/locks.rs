@@ -39,6 +39,8 @@ pub(super) enum Taken {
     Outdated(Tip<Image>),
     /// It has not waited for one, and must run again.
     Missed,
+    /// It has them all, but has used values that are older.
+    AfterDrawing,
 }
 
 /// Gives up a step's locks and its place in any queue, unless it gets to its end. Those in the set are spared.
@@ -61,6 +63,10 @@ impl Overlays {
         may_wait: bool,
         checks_all: bool,
     ) -> Result<Taken, Refusal> {
+        // A mere replay wants none. The next step may have stopped for a sequence, and keeps those that it had come to.
+        if part.statements.is_empty() {
+            return Ok(Taken::All);
+        }
         let has_earlier_try = |holder: &Holder| !holder.asked_since(part.course.steps).is_empty();
         // It has used a value for a row whose lock it had taken at another owner, or has lost since.
         let has_drawn_too_early =
@@ -68,7 +74,7 @@ impl Overlays {
         let voids = ran.short.as_ref().is_some_and(|it| it.shortage.voids());
         // Values that are older than a lock do no harm if the step is refused that lock.
         match self.take_in_order(shard, part, pin, ran, may_wait, checks_all).await? {
-            Taken::All | Taken::Outdated(_) if has_drawn_too_early => Err(Cause::Conflict.into()),
+            Taken::All | Taken::Outdated(_) if has_drawn_too_early => Ok(Taken::AfterDrawing),
             // With the lock, its next run would take those values for good ones.
             Taken::Outdated(_) | Taken::Missed if voids => Ok(Taken::All),
             taken => Ok(taken),
