@@ -65,4 +65,4 @@ Open transactions that draw still commit once for each round trip on one row, wh
 A table's turns begin with its first draw at each owner. Transactions that share a row by then can deadlock in one order, if one of them has also locked a later row. One gets 40001 after a second.
 The test is `known_bug_the_first_payments_of_a_table_can_deadlock_in_one_order`.
 
-The other tests are in `sim/tests/locked_code/payments.rs`, which generates payments in every order and way of sending, and `leavers.rs`. The mistakes are the last seven of `row_locks.toml`.
+The other tests are in `sim/tests/locked_code/payments.rs`, which generates payments in every order and way of sending, and `leavers.rs`. Their mistakes are in `row_locks.toml`, from `keep-ids-drawn-without-locks` on.

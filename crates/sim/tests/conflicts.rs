@@ -326,3 +326,141 @@ fn a_drop_runs_again_if_it_meets_the_first_role() {
         })
     });
 }
+
+/// `d0` with its busy row, and merchants that have a table each.
+async fn add_merchants(cluster: &Cluster, count: usize) -> Client {
+    set_up(cluster, Duration::ZERO).await;
+    let mut client = log_in(cluster, "postgres").await;
+    for name in (0..count).map(|number| format!("m{number}")) {
+        client
+            .query(&format!("CREATE DATABASE {name}; CREATE TABLE {name}.public.t AS SELECT 0 AS n"))
+            .await
+            .unwrap();
+    }
+    client
+}
+
+#[test]
+fn a_whole_report_does_not_conflict_over_its_joins_and_lists() {
+    holds(4, |cluster| {
+        Box::pin(async move {
+            let (mut client, dice) = (add_merchants(cluster, 24).await, &cluster.dice);
+            let statement = |number: usize| match dice.within(0..12) {
+                0 => "SELECT count(*) FROM pg_database".to_owned(),
+                1 => format!("SELECT count(*) FROM pg_database WHERE datname = 'm{number}'"),
+                2 => READ.to_owned(),
+                3..6 => format!("TABLE m{number}.public.t"),
+                _ => format!(
+                    "SELECT max(busy.n) FROM m{number}.public.t own JOIN d0.public.t busy ON busy.n >= own.n"
+                ),
+            };
+            let report = async {
+                for length in [2, 3, 4, 8, 24, 24] {
+                    let all = Vec::from_iter((0..length).map(statement).chain([READ.to_owned()]));
+                    let style = dice.pick(&[Style::Text, Style::Pipeline]);
+                    let answers = client.send(style, &Vec::from_iter(all.iter().map(Statement::new))).await;
+                    let answers = answers.unwrap_or_else(|failure| panic!("{all:?} got {failure}"));
+                    let of_busy_row = all.iter().zip(&answers).filter(|(sql, _)| sql.contains("d0"));
+                    let seen = Vec::from_iter(of_busy_row.map(|(_, answer)| answer.rows[0].integer(0)));
+                    assert!(seen.iter().all(|it| *it == seen[0]), "{all:?} saw {seen:?}");
+                }
+            };
+            beside_writer(cluster, report).await;
+            Ok(())
+        })
+    });
+}
+
+const BRING: &str = "INSERT INTO t SELECT n FROM d0.public.t";
+
+const BRING_BACK: &str = "UPDATE d0.public.t SET n = n + (SELECT count(*) FROM t)";
+
+/// Sends each request a few times, beside the writer and beside open transactions that write both tables. Those two must get
+/// no error, and not wait for long. Returns the requests' errors.
+async fn join_beside_writers(cluster: &Cluster, requests: &[&str]) -> Vec<String> {
+    set_up(cluster, Duration::ZERO).await;
+    let send = async |request: &&str| {
+        let (mut client, mut errors) = (log_in(cluster, "postgres").await, Vec::new());
+        for _ in 0..4 {
+            errors
+                .extend(client.query(request).await.err().map(|failure| failure.code().unwrap().to_owned()));
+        }
+        errors
+    };
+    let open = async {
+        let mut client = log_in(cluster, "postgres").await;
+        for sql in ["BEGIN", WRITE, "INSERT INTO t VALUES (0)", "COMMIT"].iter().cycle() {
+            client.query(sql).await.unwrap_or_else(|failure| panic!("{sql} got {failure}"));
+        }
+    };
+    let mut errors = Vec::new();
+    let work = async {
+        tokio::select! {
+            biased;
+            all = join_all(requests.iter().map(send)) => errors = all.concat(),
+            () = open => {}
+        }
+    };
+    let longest = beside_writer(cluster, work).await.into_iter().max().unwrap();
+    assert!(longest < 3 * SECOND, "a write took {longest:?}");
+    errors
+}
+
+#[test]
+fn a_whole_write_commits_though_it_joins_a_busy_row() {
+    holds(6, |cluster| {
+        Box::pin(async move {
+            let errors = join_beside_writers(cluster, &[BRING, BRING, &format!("{BRING}; {WRITE}")]).await;
+            assert!(errors.is_empty(), "{errors:?}");
+            Ok(())
+        })
+    });
+}
+
+/// It holds the table that the open transactions write second, and then waits for their row. So it gives way each time.
+#[test]
+#[should_panic(expected = "it has conflicted")]
+fn known_bug_a_whole_write_conflicts_if_it_joins_against_the_order_of_open_ones() {
+    holds(3, |cluster| {
+        Box::pin(async move {
+            let errors = join_beside_writers(cluster, &[BRING_BACK]).await;
+            assert!(errors.iter().all(|it| it == "40001"), "{errors:?}");
+            assert!(errors.is_empty(), "it has conflicted");
+            Ok(())
+        })
+    });
+}
+
+/// It has no right to keep that row's writers waiting.
+#[test]
+#[should_panic(expected = "another transaction changed")]
+fn known_bug_a_whole_write_conflicts_if_it_joins_a_busy_row_that_its_role_may_only_read() {
+    holds(1, |cluster| {
+        Box::pin(async move {
+            set_up(cluster, Duration::ZERO).await;
+            commits(cluster, "clerk", &[BRING]).await
+        })
+    });
+}
+
+/// A client that has conflicted over a list goes on to another transaction, which moves before it lists.
+#[test]
+fn a_list_that_was_made_ahead_is_not_given_after_a_move() {
+    holds(2, |cluster| {
+        Box::pin(async move {
+            let (mut client, mut other) =
+                (add_merchants(cluster, 1).await, log_in(cluster, "postgres").await);
+            let list = "SELECT count(*) FROM pg_database WHERE datname LIKE 'm%'";
+            client.query(&format!("BEGIN; {READ}")).await.unwrap();
+            other.query(WRITE).await.unwrap();
+            assert_eq!(client.query(list).await.unwrap_err().code(), Some("40001"));
+            client.query("ROLLBACK").await.unwrap();
+            client.query(&format!("BEGIN; {READ}")).await.unwrap();
+            other.query("CREATE DATABASE m1; UPDATE m0.public.t SET n = 2").await.unwrap();
+            let moved = client.query("TABLE m0.public.t").await.unwrap()[0].rows[0].integer(0);
+            let listed = client.query(list).await.unwrap()[0].rows[0].integer(0);
+            assert_eq!((moved, listed), (Some(2), Some(2)));
+            Ok(())
+        })
+    });
+}

@@ -360,6 +360,18 @@ impl Context {
             .map_or(Ok(()), |it| it.check(&self.actor, self.settings.as_deref(), needs))
     }
 
+    /// For a step that [holds](crate::Statement::hold_tables) those of its tables that it could lock in so many words.
+    pub fn hold_tables(&mut self, tables: &[Id]) {
+        for &table in tables {
+            if self
+                .check_holds(table, Kind::Table, Allowed::UPDATE | Allowed::DELETE | Allowed::TRUNCATE)
+                .is_ok()
+            {
+                self.locks.hold_table(self.catalog.locked_as(self.catalog.table(table)));
+            }
+        }
+    }
+
     /// For the functions that are told of a sequence only as they run.
     pub fn check_sequence_rights(&self, id: Id, any: Allowed) -> Result<()> {
         // One that a definition is making for a new column has no owner yet.

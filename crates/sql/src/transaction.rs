@@ -401,6 +401,9 @@ impl<'a> Transaction<'a> {
             let builds = define::online::Shown::all(self.connection)?;
             self.connection.context().shelf.builds = builds;
         }
+        if statement.holds_tables() {
+            self.connection.context().hold_tables(&plan.searched);
+        }
         let runner = Runner { connection: self.connection, arguments: &arguments, types: &plan.parameters };
         let may_interpret = self.schema.has_functions || plan.command == Command::Do;
         if may_interpret && statement.may_write() {

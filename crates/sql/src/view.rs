@@ -26,6 +26,8 @@ crate::tagged! {
         pub copies_read: Vec<crate::across::CopyRead>,
         /// The session counts its statements, and wants to hear what this one [spends](crate::Spent).
         pub is_timed: bool,
+        /// See [`Statement::hold_tables`](crate::Statement::hold_tables).
+        pub holds_tables: bool,
     }
 }
 
@@ -43,6 +45,7 @@ impl View {
             stays_open: false,
             copies_read: Vec::new(),
             is_timed: false,
+            holds_tables: false,
         };
         &BLANK
     }
@@ -63,6 +66,17 @@ pub struct Unheard {
 impl Unheard {
     pub fn is_empty(&self) -> bool {
         self.cursors.is_empty()
+    }
+}
+
+impl crate::Statement {
+    /// Has a step lock the tables that it reads `IN SHARE MODE`, where its role may. From format 15 on.
+    pub fn hold_tables(&mut self) {
+        std::sync::Arc::make_mut(self.sender.view.get_or_insert_default()).holds_tables = true;
+    }
+
+    pub fn holds_tables(&self) -> bool {
+        self.sender.view().is_some_and(|view| view.holds_tables)
     }
 }
 

@@ -3,6 +3,7 @@
 //! The session looks its tables up, runs its parts, and sends its rest with their rows. The look-ups and the parts are steps
 //! of the client's transaction, so one snapshot holds them all and COMMIT compares them. Unlike the client's own statements they
 //! are never [revised](super::revision): the rest has gone by their answers. If those change, the transaction runs again or gets 40001.
+//! If that keeps happening to one that writes, its parts hold their tables until it commits.
 
 use std::{pin::pin, sync::Arc};
 
@@ -464,7 +465,12 @@ impl<B: Backend> Session<'_, B> {
     }
 
     async fn run_part(&mut self, part: &Excerpt, whole: &Statement, room: usize) -> Result<Bytes> {
-        let routed = self.routed_part(part, whole, room).await?;
+        let mut routed = self.routed_part(part, whole, room).await?;
+        if routed.terms.as_of.is_none() && self.choose_to_hold_tables() {
+            // All the locks of its step give way to others, which the client's own must not.
+            self.run_pending_in_passing().await?;
+            routed.statement.hold_tables();
+        }
         self.defer(routed, Reply::Kept)?;
         self.run_pending_in_passing().await?;
         match self.pending.kept.take() {

@@ -25,6 +25,7 @@ mod copying;
 mod cursor;
 mod dotted;
 mod effects;
+mod expecting;
 mod express;
 mod extended;
 mod fairness;
@@ -436,6 +437,9 @@ impl<'a, B: Backend> Session<'a, B> {
                     return self.position.next;
                 }
                 Box::pin(self.fail(error)).await;
+                if self.must_expect_databases() {
+                    self.expect_named_databases(input).boxed().await;
+                }
             }
             // An answer should not wait for the next transaction in the pipeline.
             let worth_sending = self.waited && self.position.origin != Origin::Extended

@@ -32,6 +32,8 @@ use crate::{
 
 /// One is enough, unless which of its statements fail keeps changing.
 pub const MOST_RERUNS: u32 = 16;
+/// From then on, a run takes pains not to meet another.
+const CONFLICTS_BEFORE_CARE: u32 = 2;
 /// No run begins later than this after the first conflict. Under a fault each is slow.
 const RERUN_FOR: Duration = Duration::from_secs(10);
 /// Beyond this, even the replies of a transaction that has written are sent before it ends.
@@ -67,6 +69,10 @@ struct Runs {
     owes_locks: Option<u32>,
     /// Its end has turned out not to be reached.
     stays_open: bool,
+    /// This run keeps other writers from whole tables, which it must not do while its client thinks.
+    holds_tables: bool,
+    /// The session has gone back, and has not looked at what the transaction names.
+    has_just_conflicted: bool,
 }
 
 impl<B: Backend> Session<'_, B> {
@@ -169,6 +175,25 @@ impl<B: Backend> Session<'_, B> {
         self.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.runs.conflicts)
     }
 
+    /// Whether it only reads, and is to begin with [one snapshot](super::expecting) of all its databases.
+    pub(super) fn must_expect_databases(&mut self) -> bool {
+        self.checkpoint.as_mut().is_some_and(|Checkpoint { runs, .. }| {
+            std::mem::take(&mut runs.has_just_conflicted)
+                && runs.conflicts >= CONFLICTS_BEFORE_CARE
+                && !runs.has_written
+        })
+    }
+
+    /// Says whether the tables that it is about to [bring](super::bringing) rows from are to stay as they are until it commits.
+    pub(super) fn choose_to_hold_tables(&mut self) -> bool {
+        let may_hold = self.may_have_arrived_whole() && pages::active_format() >= 15;
+        let Some(Checkpoint { runs, .. }) = &mut self.checkpoint else { return false };
+        let holds =
+            may_hold && runs.conflicts >= CONFLICTS_BEFORE_CARE && runs.has_written && !runs.stays_open;
+        runs.holds_tables |= holds;
+        holds
+    }
+
     /// For statements that are about to run a step at a time.
     pub(super) fn note_steps(&mut self, statements: &[Routed]) {
         if let Some(Checkpoint { runs, .. }) = &mut self.checkpoint {
@@ -201,9 +226,12 @@ impl<B: Backend> Session<'_, B> {
 
     /// Whether its replies must not leave yet, since the transaction is open and lacks locks.
     pub(super) fn owes_locks(&self) -> bool {
+        let (Some(checkpoint), Some(transaction)) = (&self.checkpoint, &self.block.interactive) else {
+            return false;
+        };
         self.has_returned_unlocked_rows()
-            || self.checkpoint.is_some()
-                && self.block.interactive.as_ref().is_some_and(Transaction::has_drawn_without_locks)
+            || checkpoint.runs.holds_tables
+            || transaction.has_drawn_without_locks()
     }
 
     pub(super) fn has_returned_unlocked_rows(&self) -> bool {
@@ -272,13 +300,15 @@ impl<B: Backend> Session<'_, B> {
             return false;
         }
         runs.conflicts += 1;
+        runs.has_just_conflicted = error.question().is_none();
         self.go_back();
         true
     }
 
     fn go_back(&mut self) {
         let checkpoint = self.checkpoint.as_mut().expect("the session has a checkpoint");
-        (checkpoint.revisions, checkpoint.runs.owes_locks) = (None, None);
+        (checkpoint.revisions, checkpoint.runs.owes_locks, checkpoint.runs.holds_tables) =
+            (None, None, false);
         let runs = &checkpoint.runs;
         self.replies.split_off(checkpoint.replies.0);
         self.statements.go_back_to_checkpoint();

@@ -76,6 +76,7 @@ impl<B: Backend> Session<'_, B> {
             stays_open,
             copies_read: statement.copies_read().into(),
             is_timed: false,
+            holds_tables: statement.holds_tables(),
         };
         view.tables_in_use.sort_unstable();
         view.tables_in_use.dedup();

@@ -46,6 +46,8 @@ pub struct Client {
     pub node: Arc<Incarnations>,
     /// The shards that the last interactive attempt read, if it failed.
     pub failed_on: Arc<Mutex<Vec<ShardId>>>,
+    /// What that transaction had asked of which databases exist, if anything.
+    pub failed_listing: Arc<Mutex<Option<super::interactive::Asked>>>,
     /// Its next transaction is to lock the rows that its ids follow, even if it has arrived whole.
     pub locks_for_draws: Arc<AtomicBool>,
     /// Those that it would need to run again.
@@ -100,6 +102,7 @@ impl Client {
         Self {
             node,
             failed_on,
+            failed_listing: Arc::default(),
             locks_for_draws: Arc::default(),
             reservations,
             claim,

@@ -33,6 +33,7 @@ use protocol::{ShardId, Timestamp};
 use sql::{Answer, Command, Description, Reservation, Shortage, Statement};
 use values::{SqlError, SqlState};
 
+pub use self::listing::Asked;
 use self::steps::Steps;
 use super::{
     client::{Client, Draft, new_part, outcome},
@@ -108,6 +109,9 @@ pub struct Interactive {
     expected: Vec<ShardId>,
     /// What it has been told of which databases exist, until steps stand for that.
     listing: Option<listing::Listing>,
+    /// All that it has asked of that.
+    asked: Option<Asked>,
+    forecast: listing::Forecast,
     /// Its pins may be of a later moment than its listing.
     is_outdated: bool,
     floor: Option<Floor>,
@@ -135,12 +139,15 @@ pub struct Interactive {
 impl Interactive {
     pub fn new(client: Client, reservations: Reservations) -> Self {
         let expected = std::mem::take(&mut *client.failed_on.lock());
+        let forecast = client.failed_listing.lock().take().into();
         let token = client.token();
         Self {
             token,
             claim: client.node.shared.claims.open(token),
             copied: copied::Copied::new(client.node.shared.host.now()),
             began: client.node.shared.host.now(),
+            asked: None,
+            forecast,
             locks_for_draws: client.locks_for_draws.swap(false, Relaxed),
             client,
             touched: Vec::new(),
@@ -219,6 +226,9 @@ impl Interactive {
         self.touched[index].terms = terms;
         if self.floor.is_some() {
             Box::pin(self.reach_floor(&shard, cancel)).await?;
+        }
+        if self.forecast.is_due() {
+            Box::pin(self.list_ahead(&shard, cancel)).await?;
         }
         loop {
             self.client.writers.promote(&mut statements);
@@ -380,11 +390,17 @@ impl Interactive {
         covered.map(|()| *step_bytes = bytes).map_err(|refusal| Refusal::Failed(Box::new(refusal.into())))
     }
 
+    /// Tells the next attempt what to [expect](Self::expected), with the shards that this one had yet to come to.
+    fn note_conflict(&self, later: impl IntoIterator<Item = ShardId>) {
+        let touched = self.touched.iter().map(|touched| touched.shard.clone());
+        *self.client.failed_on.lock() = BTreeSet::from_iter(touched.chain(later)).into_iter().collect();
+        self.client.failed_listing.lock().clone_from(&self.asked);
+    }
+
     fn fail(&mut self, index: usize, refusal: Refusal) -> Refusal {
-        if let Refusal::Retry(Cause::Conflict, _) = refusal {
+        if refusal.is_conflict() {
             self.touched[index].steps.is_refused = true;
-            *self.client.failed_on.lock() =
-                self.touched.iter().map(|touched| touched.shard.clone()).collect();
+            self.note_conflict([]);
         }
         // The step may still run, so after ROLLBACK TO its pin could not be trusted.
         if let Refusal::Retry(Cause::Unreachable | Cause::Lost | Cause::Overloaded | Cause::Overdue, _) =
@@ -462,6 +478,9 @@ impl Interactive {
         reveal: Reveal,
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
+        if matches!(start_point, StartPoint::Tip | StartPoint::Newest) {
+            self.forecast.spoil();
+        }
         let (touched, mut part) = (&self.touched[index], self.part(index, statements));
         match start_point {
             StartPoint::Overlay => part.course = touched.steps.course(),
@@ -510,13 +529,33 @@ impl Interactive {
         statements: &[Statement],
         cancel: &Cancel,
     ) -> Result<Results, Refusal> {
-        let mut indexes = vec![index];
-        if self.expected.contains(&self.touched[index].shard) {
-            indexes.extend(std::mem::take(&mut self.expected).iter().map(|shard| self.touch(shard)));
-        }
         let Touched { shard, terms, .. } = &self.touched[index];
         let routed = |statement| Routed { database: shard.0.clone(), statement, terms: terms.clone() };
         let statements = statements.iter().cloned().map(routed).collect();
+        self.pin_with_expected(index, Vec::new(), statements, cancel).await
+    }
+
+    /// If the shard at `index` is among those that are expected, they all join its snapshot, unless they do not exist.
+    async fn pin_with_expected(
+        &mut self,
+        index: usize,
+        mut indexes: Vec<usize>,
+        statements: Vec<Routed>,
+        cancel: &Cancel,
+    ) -> Result<Results, Refusal> {
+        indexes.push(index);
+        let is_expected = self.expected.contains(&self.touched[index].shard);
+        let mut expected = if is_expected { std::mem::take(&mut self.expected) } else { Vec::new() };
+        expected.retain(|shard| *shard != self.touched[index].shard);
+        while !expected.is_empty() {
+            let all = expected.iter().map(|shard| self.touch(shard)).chain(indexes.iter().copied()).collect();
+            match self.pin_jointly(all, statements.clone(), cancel).await {
+                Err(Refusal::NoSuchShard(absent)) if expected.contains(&absent) => {
+                    expected.retain(|shard| *shard != absent)
+                }
+                results => return results,
+            }
+        }
         self.pin_jointly(indexes, statements, cancel).await
     }
 
@@ -542,6 +581,7 @@ impl Interactive {
         statements: Vec<Routed>,
         cancel: &Cancel,
     ) -> Result<Results, Refusal> {
+        self.forecast.spoil();
         indexes.extend((0..self.touched.len()).filter(|&index| self.touched[index].revealed));
         indexes.sort_unstable();
         indexes.dedup();
@@ -646,15 +686,18 @@ impl Interactive {
             return outcome(Err(refusal));
         }
         let write = statements.iter().find(|routed| routed.statement.may_write());
+        let is_write = write.is_some();
         if write.is_none()
             && !self.has_written()
             && let Err(error) = self.vouch(cancel).await
         {
             return Outcome::failed(error);
         }
+        let is_pinned = |routed: &Routed| self.is_pinned(&ShardId(routed.database.clone()));
+        let later = Vec::from_iter(statements.iter().map(|routed| ShardId(routed.database.clone())));
         match write {
             // All its answers are true of one moment, so it commits there.
-            None if !self.has_written() && (statements.is_empty() || self.listing.is_some()) => {
+            None if !self.has_written() && (self.listing.is_some() || statements.iter().all(is_pinned)) => {
                 let ran = self.run(statements, false, cancel).await;
                 if ran.error.is_some() || !self.has_written() {
                     return ran;
@@ -693,11 +736,16 @@ impl Interactive {
                 results => break results,
             }
         };
-        results.as_ref().err().inspect(|refusal| self.note_refused_draws(refusal));
+        if results.as_ref().is_err_and(Refusal::is_conflict) {
+            self.client.locks_for_draws.store(self.is_drawing_without_locks(), Relaxed);
+            if !self.has_written() && !is_write {
+                self.note_conflict(later);
+            }
+        }
         if let Ok(results) = &mut results {
             self.revise(results);
             self.touched.iter_mut().for_each(|touched| touched.is_provisional = false);
-        } else if matches!(results, Err(Refusal::Retry(Cause::Conflict, _))) && self.is_any_provisional() {
+        } else if results.as_ref().is_err_and(Refusal::is_conflict) && self.is_any_provisional() {
             self.back_off().await;
         }
         outcome(results)
@@ -772,7 +820,13 @@ impl Transaction for Interactive {
                 }
                 Err(Refusal::Failed(error)) if error.state != SqlState::CANCELED => all.error = Some(*error),
                 Err(asks @ Refusal::Asks(_)) => all.error = Some(asks.into_error()),
-                Err(refusal) => return outcome(Err(refusal)),
+                Err(refusal) => {
+                    if refusal.is_conflict() && !self.has_written() {
+                        let present = statements.filter(|routed| routed.terms.as_of.is_none());
+                        self.note_conflict(present.map(|routed| ShardId(routed.database)));
+                    }
+                    return outcome(Err(refusal));
+                }
             }
         }
         outcome(Ok(all))
@@ -840,7 +894,11 @@ impl Transaction for Interactive {
         if let Some(applied) = self.applied_moment(cancel).await.map_err(Refusal::into_error)? {
             return front::Backend::databases_as_of(&mut self.client, applied.micros(), among, cancel).await;
         }
-        self.list(among, &ShardId(beside.clone()), cancel).await.map_err(Refusal::into_error)
+        let listed = self.list(among, &ShardId(beside.clone()), cancel).await;
+        if listed.as_ref().is_err_and(Refusal::is_conflict) {
+            self.note_conflict([]);
+        }
+        listed.map_err(Refusal::into_error)
     }
 
     fn expect_to_read(&mut self, databases: &[Arc<str>]) {

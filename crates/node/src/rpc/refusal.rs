@@ -161,6 +161,10 @@ impl Refusal {
         matches!(self, Self::Failed(error) if error.state == SqlState::CORRUPT)
     }
 
+    pub fn is_conflict(&self) -> bool {
+        matches!(self, Self::Retry(Cause::Conflict, _))
+    }
+
     /// What the client hears.
     pub fn into_error(self) -> SqlError {
         let place = match &self {

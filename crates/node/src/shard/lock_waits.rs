@@ -121,7 +121,10 @@ impl LockWaits {
             for &(other, since) in &blockers {
                 // A merchant's rows must not be out for as long as it takes to replace some other node.
                 let term = if other.is_firm { FIRM_TERM } else { PASS_TERM };
-                if other.node.map_or(now - since >= term, |node| self.peers.is_silent(node)) {
+                let has_term = other.node.is_none() || other.holds_tables();
+                if has_term && now - since >= term
+                    || other.node.is_some_and(|node| self.peers.is_silent(node))
+                {
                     holder.oust(other, wanted.target);
                 }
             }

@@ -26,7 +26,7 @@ pub fn claimant(part: &Part, goal: Goal) -> Claimant {
         transaction: part.interactive.unwrap_or(Token(0)),
         process: part.terms.process,
         node,
-        is_firm: false,
+        is_firm: node.is_some() && part.statements.iter().any(Statement::holds_tables),
     }
 }
 

@@ -47,8 +47,15 @@ pub struct Claimant {
     pub process: u32,
     /// Its session's. `None` if it wants only passes.
     pub node: Option<IncarnationId>,
-    /// Its passes last until it has those of its other shards too.
+    /// Its passes last until it has those of its other shards too, and its locks until it commits. Either gives way to a cycle.
     pub is_firm: bool,
+}
+
+impl Claimant {
+    /// See [`sql::Statement::hold_tables`]. It need not wait for those who have written, since their commits wait for it.
+    pub fn holds_tables(self) -> bool {
+        self.is_firm && self.node.is_some()
+    }
 }
 
 #[derive(Clone)]
@@ -117,7 +124,9 @@ fn obstacles<'q>(
                 None if other.lingers() => mode.is_blind(),
                 None if other.is_given_back => skips,
                 // Their commits wait for it instead. One that has waited has a pass.
-                None if is_row && mode == Mode::BEFORE_DRAW && other.mode.is_blind() => {
+                None if (is_row && mode == Mode::BEFORE_DRAW || by.holds_tables())
+                    && other.mode.is_blind() =>
+                {
                     other.by.node.is_none()
                 }
                 // Those who have all changed a row unseen would wait for each other, where PostgreSQL has them take turns.
@@ -327,8 +336,10 @@ fn is_held(queue: &[Entry], by: Claimant, mode: Mode) -> bool {
     let has = |mode| queue.iter().any(|it| it.is_held_by(by) && it.mode == mode);
     let others = || queue.iter().filter(|it| it.by.transaction != by.transaction && it.is_held_by(it.by));
     match mode {
-        // One that shared the row has since drawn a value, and must commit first.
-        _ if mode.is_blind() => has(mode) && !others().any(|it| it.mode == Mode::BEFORE_DRAW),
+        // One that shared the row has since drawn a value, or another holds the table. That one must commit first.
+        _ if mode.is_blind() => {
+            has(mode) && !others().any(|it| it.mode == Mode::BEFORE_DRAW || it.by.holds_tables())
+        }
         Mode::BEFORE_DRAW if has(Mode::Exclusive) || has(Mode::AccessExclusive) => {
             has(mode) || !others().any(|it| it.mode.is_blind())
         }
@@ -458,9 +469,16 @@ impl Holder {
         }
     }
 
-    /// Takes away what another has been granted here: its passes on `target`, or else all its locks.
+    /// Takes away what another has been granted here: its passes on `target`, its hold on that table, or else all its locks.
     pub fn oust(&self, other: Claimant, target: Target) {
-        if other.node.is_none() {
+        if other.holds_tables() {
+            if let Some(queue) = self.locks.state.lock().queues.get_mut(&target) {
+                let is_hold = |it: &Entry| it.is_held_by(other) && it.by.holds_tables();
+                queue.retain(|it| !is_hold(it));
+                admit_waiters(queue, target);
+            }
+            return;
+        } else if other.node.is_none() {
             return self
                 .locks
                 .state

@@ -396,6 +396,13 @@ impl Notes {
         }
     }
 
+    /// A replay does without.
+    pub fn hold_table(&mut self, table: Id) {
+        if self.keeps_locks() && !self.is_replay() {
+            self.want(Wanted::on_table(table, Mode::Share, IfLocked::Wait));
+        }
+    }
+
     pub fn note_returning(&mut self) {
         self.own.returns_rows = true;
     }

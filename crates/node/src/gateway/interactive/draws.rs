@@ -6,18 +6,13 @@
 //! One that arrived whole locks nothing, and its COMMIT draws afresh if others have drawn since. Should that change more than
 //! replies, it runs again with the locks.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use front::Cancel;
 use sql::Statement;
 
 use super::Interactive;
 use crate::{
     gateway::client::Draft,
-    rpc::{
-        message::Notice,
-        refusal::{Cause, Refusal},
-    },
+    rpc::{message::Notice, refusal::Refusal},
 };
 
 const DRAWS_AFRESH_SINCE: u8 = 15;
@@ -78,13 +73,6 @@ impl Interactive {
                 touched.steps.let_draw_afresh(&mut part.earlier, &left_at);
                 part.ran_on = None;
             }
-        }
-    }
-
-    /// For a refusal of its COMMIT.
-    pub(super) fn note_refused_draws(&self, refusal: &Refusal) {
-        if matches!(refusal, Refusal::Retry(Cause::Conflict, _)) && self.is_drawing_without_locks() {
-            self.client.locks_for_draws.store(true, Relaxed);
         }
     }
 

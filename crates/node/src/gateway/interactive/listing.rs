@@ -10,6 +10,8 @@
 //! its first write, a transaction probes each name that it has asked about, in a step that COMMIT compares
 //! like any other. That cannot be done for names that nobody has thought of yet, so one that has asked
 //! for *all* databases may not write.
+//!
+//! To make a list moves the transaction, which can make it conflict. Its next attempt then makes the list with its first snapshot.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -38,6 +40,40 @@ const FEW_CHANGES: usize = 4;
 const ATTEMPTS: usize = 8;
 
 type Names = BTreeSet<ShardId>;
+
+/// The names that a transaction has asked about. `None` for all.
+#[derive(Clone)]
+pub struct Asked(Option<Names>);
+
+/// A list that its client has not asked for yet.
+pub enum Forecast {
+    None,
+    /// The last attempt asked this.
+    Due(Asked),
+    /// It is true of the transaction's pins.
+    Made(Listing),
+}
+
+impl From<Option<Asked>> for Forecast {
+    fn from(asked: Option<Asked>) -> Self {
+        asked.map_or(Self::None, Self::Due)
+    }
+}
+
+impl Forecast {
+    pub fn is_due(&self) -> bool {
+        matches!(self, Self::Due(_))
+    }
+
+    /// Some pin is about to move.
+    pub fn spoil(&mut self) {
+        *self = Self::None;
+    }
+}
+
+fn union(earlier: Option<Names>, among: Option<&Names>) -> Option<Names> {
+    earlier.zip(among).map(|(earlier, among)| &earlier | among)
+}
 
 /// What the client has been told.
 #[derive(Clone)]
@@ -69,6 +105,11 @@ impl Interactive {
         let always = ShardId(ALWAYS_THERE.into());
         let mut among: Option<Names> = among.map(|names| names.into_iter().map(ShardId).collect());
         let is_asked = among.as_mut().is_none_or(|among| among.remove(&always));
+        let earlier = self.asked.take().map_or(Some(Names::new()), |asked| asked.0);
+        self.asked = Some(Asked(union(earlier, among.as_ref())));
+        if self.forecast.is_due() {
+            self.list_ahead(beside, cancel).await?;
+        }
         let found = match &among {
             Some(among) if among.is_empty() => Arc::default(),
             Some(all) if all.len() <= MOST_PROBES && all.iter().all(|shard| self.is_pinned(shard)) => {
@@ -84,12 +125,31 @@ impl Interactive {
             _ => {
                 let earlier =
                     self.listing.as_ref().map_or(Some(Names::new()), |listing| listing.among.clone());
-                let all_asked = earlier.zip(among.as_ref()).map(|(earlier, among)| &earlier | among);
-                within(&self.list_again(all_asked, beside, cancel).await?, among.as_ref())
+                let all_asked = union(earlier, among.as_ref());
+                let found = match &self.forecast {
+                    Forecast::Made(made) if made.covers(all_asked.as_ref()) && self.is_pinned(beside) => {
+                        let found = within(&made.found, all_asked.as_ref());
+                        self.listing = Some(Listing { among: all_asked, found: found.clone() });
+                        found
+                    }
+                    _ => self.list_again(all_asked, beside, cancel).await?,
+                };
+                within(&found, among.as_ref())
             }
         };
         let others = found.iter().filter(|name| **name != always);
         Ok(others.chain(is_asked.then_some(&always)).map(|name| name.0.to_string()).collect())
+    }
+
+    /// Before its first statement, which is on this shard.
+    pub(super) async fn list_ahead(&mut self, shard: &ShardId, cancel: &Cancel) -> Result<(), Refusal> {
+        if let Forecast::Due(Asked(among)) = std::mem::replace(&mut self.forecast, Forecast::None)
+            && self.expected.contains(shard)
+        {
+            self.list_again(among, shard, cancel).await?;
+            self.forecast = self.listing.take().map_or(Forecast::None, Forecast::Made);
+        }
+        Ok(())
     }
 
     /// Keeps what the client has been told true, through statements that are about to run on `shard`.
@@ -116,7 +176,7 @@ impl Interactive {
     }
 
     /// Whether the shard can be read at the moment of all that the client has been told.
-    fn is_pinned(&self, shard: &ShardId) -> bool {
+    pub(super) fn is_pinned(&self, shard: &ShardId) -> bool {
         !self.is_outdated && self.touched.iter().any(|touched| touched.shard == *shard && touched.revealed)
     }
 
@@ -190,7 +250,7 @@ impl Interactive {
         cancel: &Cancel,
     ) -> Result<Names, Refusal> {
         let home = self.touch(beside);
-        let indexes = Vec::from_iter(probed.iter().map(|shard| self.touch(shard)).chain([home]));
+        let indexes = Vec::from_iter(probed.iter().map(|shard| self.touch(shard)));
         // Should it not exist, the statement's error will have to come from an owner.
         self.touched[home].creates = true;
         let probe = |shard: &ShardId| Routed {
@@ -198,7 +258,8 @@ impl Interactive {
             statement: Statement::probe(),
             terms: self.touched[home].terms.clone(),
         };
-        let results = self.pin_jointly(indexes, probed.iter().map(probe).collect(), cancel).await?;
+        let results =
+            self.pin_with_expected(home, indexes, probed.iter().map(probe).collect(), cancel).await?;
         if results.answers.len() != probed.len() {
             return Err(Cause::Conflict.into());
         }

@@ -142,7 +142,8 @@ impl Overlays {
                     return Ok(Taken::Missed);
                 }
                 Asked::Queued(granted) => {
-                    let gives_way = holder.has_lost_locks.load(SeqCst) || wanted.is_before_draw();
+                    let gives_way =
+                        holder.has_lost_locks.load(SeqCst) || wanted.is_before_draw() || by.holds_tables();
                     let wait = self.runner.lock_waits.wait(shard, part, holder, &wanted, &granted, gives_way);
                     let (began, waited) = (self.host.now(), Box::pin(wait).await?);
                     *holder.waited.lock() += self.host.now() - began;
