@@ -26,6 +26,7 @@ The replies are [revised](revising-answers.md). `currval` and `lastval` follow, 
 Then COMMIT conflicts, and the next run takes the locks. So does a transaction that only seemed whole, before its replies leave.
 
 Writing the tests showed one more rule. If a statement that goes with COMMIT fails, its client still sees the new ids, so they must stay drawn even in a database that none of those statements reached.
+And `no_value_is_given_twice` failed in 1 seed of 100: a `setval` had been made from an id that COMMIT then replaced. So a transaction that calls it takes the locks. If it has drawn without them by then, it runs again before anything is set.
 
 ## Turns
 

@@ -21,6 +21,11 @@ A whole transaction must cause no deadlock, and must not queue behind an idle on
 
 The table's writers wait meanwhile, for about as long as a payment takes. A write that first conflicted for ever commits in 0.6 s on real nodes, beside two writers of its row.
 
+## A busy row that decides a foreign key
+
+Another independent test found this in 78bb486b. If COMMIT's run needs another key from another database than the first did, the transaction should run again. But the error said so by a halt, which does not travel between nodes, so 52 of 83 clients got it.
+The session now knows the error itself. That alone left four clients with 29 commits in 15 s, and an error. So from its third run on, a transaction locks the rows that it has changed before it fetches keys.
+
 ## Still open
 
 Each has a `known_bug_` test in `sim/tests/conflicts.rs`.

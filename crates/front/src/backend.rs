@@ -91,8 +91,11 @@ pub(crate) fn unanswered(database: &str) -> SqlError {
 }
 
 pub fn is_conflict(error: &SqlError) -> bool {
-    // A drop is planned on whether the cluster has any roles yet.
-    error.halt == Some(Halt::Conflict) || *error == sql::created_meanwhile(crate::roles::ROLES_DATABASE)
+    // The others are an owner's, and a halt does not travel. A drop is planned on whether the cluster has any roles yet.
+    error.halt == Some(Halt::Conflict)
+        || error.state == SqlState::RETRY
+            && [sql::created_meanwhile(crate::roles::ROLES_DATABASE), sql::across::was_not_fetched()]
+                .contains(error)
 }
 
 /// What the client may now be told.
@@ -371,6 +374,14 @@ pub trait Transaction: Send + 'static {
 
     fn holds_locks(&self) -> bool {
         false
+    }
+
+    /// Its next statements call `setval`, so its COMMIT must keep the ids that they draw.
+    fn expect_setval(&mut self) {}
+
+    /// Keeps other writers from the rows that it has changed so far. From format 15 on.
+    fn lock_changes(&mut self, _: &Cancel) -> impl Future<Output = Result<(), SqlError>> + Send {
+        async { Ok(()) }
     }
 
     /// Whether its COMMIT may give it other ids, since it has drawn them after changes that it has not [locked](Terms::locks_changes).

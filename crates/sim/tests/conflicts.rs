@@ -327,10 +327,10 @@ fn a_drop_runs_again_if_it_meets_the_first_role() {
     });
 }
 
-/// `d0` with its busy row, and merchants that have a table each.
+/// `d0` with its busy row, and merchants that have a table each. Returns a connection to `postgres`.
 async fn add_merchants(cluster: &Cluster, count: usize) -> Client {
     set_up(cluster, Duration::ZERO).await;
-    let mut client = log_in(cluster, "postgres").await;
+    let mut client = cluster.log_in(0).await.unwrap();
     for name in (0..count).map(|number| format!("m{number}")) {
         client
             .query(&format!("CREATE DATABASE {name}; CREATE TABLE {name}.public.t AS SELECT 0 AS n"))
@@ -460,6 +460,27 @@ fn a_list_that_was_made_ahead_is_not_given_after_a_move() {
             let moved = client.query("TABLE m0.public.t").await.unwrap()[0].rows[0].integer(0);
             let listed = client.query(list).await.unwrap()[0].rows[0].integer(0);
             assert_eq!((moved, listed), (Some(2), Some(2)));
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn a_whole_transaction_runs_again_if_a_busy_row_decides_a_key_of_another_database() {
+    holds(4, |cluster| {
+        Box::pin(async move {
+            let mut client = add_merchants(cluster, 1).await;
+            let tables = "CREATE TABLE m0.public.users (id int PRIMARY KEY); INSERT INTO m0.public.users SELECT generate_series(0, 999);
+                CREATE TABLE d0.public.tickets (assignee int REFERENCES m0.public.users DEFERRABLE INITIALLY DEFERRED)";
+            client.query(tables).await.unwrap();
+            let assign = async |node| {
+                let mut client = cluster.log_in_to(node, "d0").await.unwrap();
+                for _ in 0..5 {
+                    let request = "UPDATE t SET n = n + 1; INSERT INTO tickets SELECT n FROM t";
+                    client.query(request).await.unwrap_or_else(|failure| panic!("{failure}"));
+                }
+            };
+            join_all(cluster.machines().map(assign)).await;
             Ok(())
         })
     });

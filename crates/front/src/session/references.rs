@@ -2,7 +2,7 @@
 //!
 //! All of it is steps of the client's transaction. As in PostgreSQL, checking a key takes no right on the table that has it.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
 use futures::FutureExt;
 use sql::{
@@ -13,7 +13,7 @@ use sql::{
 use values::{Result, SqlError, SqlState, fail};
 
 use super::{Session, TEXT, pending::Reply};
-use crate::{Backend, Routed};
+use crate::{Backend, Routed, Transaction};
 
 impl<B: Backend> Session<'_, B> {
     /// Whether it is a definition whose foreign keys the session must look up.
@@ -108,6 +108,13 @@ impl<B: Backend> Session<'_, B> {
 
     /// Nothing may be pending.
     pub(super) async fn fetch_keys(&mut self) -> Result<()> {
+        // A busy row may decide which keys it needs.
+        if self.keeps_conflicting() {
+            let limit = self.block.sent_time.and(self.time_limit()).limit();
+            if let Some(transaction) = &mut self.block.interactive {
+                self.watch.limit(limit, &self.cancel, pin!(transaction.lock_changes(&self.cancel))).await?;
+            }
+        }
         for database in self.asked.for_keys.clone() {
             if !self.block.copied.has_written(&database) {
                 continue;

@@ -175,6 +175,10 @@ impl<B: Backend> Session<'_, B> {
         self.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.runs.conflicts)
     }
 
+    pub(super) fn keeps_conflicting(&self) -> bool {
+        self.conflicts() >= CONFLICTS_BEFORE_CARE
+    }
+
     /// Whether it only reads, and is to begin with [one snapshot](super::expecting) of all its databases.
     pub(super) fn must_expect_databases(&mut self) -> bool {
         self.checkpoint.as_mut().is_some_and(|Checkpoint { runs, .. }| {

@@ -291,6 +291,9 @@ impl<B: Backend> Session<'_, B> {
         let is_provisional = self.wants_provisional();
         let transaction = self.block.interactive.get_or_insert_with(|| self.backend.begin());
         transaction.allow_provisional(is_provisional);
+        if sets_sequence(statements) {
+            transaction.expect_setval();
+        }
         self.block.copied.hand_to(transaction);
         if let Err(error) = self.check_not_launched() {
             return Outcome::failed(error);

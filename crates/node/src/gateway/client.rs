@@ -545,7 +545,9 @@ impl Backend for Client {
     }
 
     fn begin_again(&mut self) -> Interactive {
-        Interactive::new(self.clone(), std::mem::take(&mut self.reservations.lock()))
+        let mut again = Interactive::new(self.clone(), std::mem::take(&mut self.reservations.lock()));
+        again.expect_setval();
+        again
     }
 
     async fn describe(

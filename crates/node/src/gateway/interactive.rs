@@ -127,7 +127,7 @@ pub struct Interactive {
     spent: Duration,
     began: host::Instant,
     reservations: Reservations,
-    /// The last attempt drew without locks, and its COMMIT could not make up for that.
+    /// Its COMMIT could not [draw afresh](draws), or that of the last attempt.
     locks_for_draws: bool,
     /// The rights on sequences that it has only by its own definitions.
     own_rights: sql::SequenceUses,
@@ -309,6 +309,9 @@ impl Interactive {
             self.touched[index].steps.has_drawn_without_locks |= follows_changes && !must_lock;
             match answered {
                 Ok(results) => break results,
+                Err(Refusal::Short(_, shortage)) if shortage.sets() && self.may_replace_ids(&statements) => {
+                    self.keep_ids(&mut statements).map_err(|refusal| self.fail(index, refusal))?
+                }
                 // A `setval` is never undone, so its argument must come from a version that is confirmed.
                 Err(Refusal::Short(_, shortage)) if shortage.sets() && is_provisional => {
                     is_provisional = false
@@ -328,7 +331,7 @@ impl Interactive {
                 }
                 Err(Refusal::Short(..)) if must_lock => {
                     let has_drawn = statements.iter().any(Statement::has_drawn);
-                    Box::pin(self.lock_changes(index, has_drawn, cancel)).await?
+                    Box::pin(self.lock_changes_beside(index, has_drawn, cancel)).await?
                 }
                 Err(Refusal::Short(at, shortage)) if at < statements.len() => {
                     match Box::pin(self.reserve(index, &shortage, &mut statements, at, cancel)).await {
@@ -853,6 +856,14 @@ impl Transaction for Interactive {
 
     fn holds_locks(&self) -> bool {
         self.touched.iter().any(|touched| touched.steps.may_hold_locks())
+    }
+
+    fn expect_setval(&mut self) {
+        self.locks_for_draws = true;
+    }
+
+    async fn lock_changes(&mut self, cancel: &Cancel) -> Result<(), SqlError> {
+        self.lock_all_changes(cancel).await.map_err(Refusal::into_error)
     }
 
     fn has_drawn_without_locks(&self) -> bool {

@@ -380,6 +380,26 @@ fn a_whole_transaction_whose_session_has_gone_by_an_id_runs_again() {
 }
 
 #[test]
+fn an_id_that_a_setval_rests_on_is_not_replaced() {
+    let pay = "UPDATE shop.accounts SET trail = ''; INSERT INTO shop.entries (account) VALUES (0)";
+    let mark = "SELECT setval('shop.marks', (SELECT id FROM shop.entries))";
+    // After the lock, the draw has been made before the `setval` is in sight.
+    for steps in [format!("{pay}; {mark}"), format!("{pay}; SELECT pg_advisory_xact_lock(2); {mark}")] {
+        on_three_nodes(async |cluster| {
+            assert_eq!(open_books(cluster).await.0.say("CREATE SEQUENCE marks").await, "");
+            let log_in = async |node| Client(cluster.log_in(node).await.unwrap());
+            let (mut client, mut other) = (log_in(1).await, log_in(2).await);
+            other.say("SELECT pg_advisory_lock(1)").await;
+            let whole = format!("BEGIN; {steps}; SELECT pg_advisory_xact_lock(1); COMMIT");
+            let draw = "SELECT nextval('shop.entries_id_seq'); SELECT pg_advisory_unlock(1)";
+            assert_eq!(behind(cluster, (&mut client, &whole), (&mut other, draw)).await, ["", "t"]);
+            let stored = client.say("SELECT id FROM shop.entries").await;
+            assert_eq!(client.say("SELECT last_value FROM shop.marks").await, stored);
+        });
+    }
+}
+
+#[test]
 fn a_transaction_that_only_seemed_whole_locks_before_its_client_sees_an_id() {
     on_three_nodes(async |cluster| {
         let (mut first, mut second) = open_books(cluster).await;

@@ -16,7 +16,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use values::{Halt, Result, SqlError, SqlState, Type, fail, quote_identifier as quote};
+use values::{Result, SqlError, SqlState, Type, fail, quote_identifier as quote};
 
 use super::Attribute;
 use crate::{
@@ -112,9 +112,9 @@ pub(crate) fn must_be_deferred() -> SqlError {
     )
 }
 
-pub(crate) fn was_not_fetched() -> SqlError {
+pub fn was_not_fetched() -> SqlError {
     let message = "the transaction was not committed: it has come to need another key from another database";
-    SqlError::new(SqlState::RETRY, message).with_halt(Halt::Conflict).with_hint("Run it again.")
+    SqlError::new(SqlState::RETRY, message).with_hint("Run it again.")
 }
 
 impl Referenced {

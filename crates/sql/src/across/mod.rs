@@ -41,7 +41,7 @@ mod tables;
 
 pub use fleet::Gather;
 pub use header::{Attribute, Header};
-pub use keys::{KeyWork, MissingKeys, Referenced, keys_may_cross};
+pub use keys::{KeyWork, MissingKeys, Referenced, keys_may_cross, was_not_fetched};
 pub use known::KnownParts;
 pub use part::{Excerpt, OfFleet, Part};
 pub use referring::{Reference, Referring};

@@ -19,9 +19,10 @@ impl LeftAt {
     /// For each reservation, in order.
     pub fn note(&mut self, shortage: &Shortage, reserved: &Answer) {
         let Some(position) = shortage.moved_to(reserved) else { return };
-        let has_gap = self.0.get(&shortage.life).is_some_and(|&((last, called), has_gap)| {
-            has_gap || called && shortage.value_before(reserved).is_some_and(|before| before != last)
-        });
+        let has_gap = self
+            .0
+            .get(&shortage.life)
+            .is_some_and(|&((last, _), has_gap)| has_gap || shortage.value_before(reserved) != Some(last));
         self.0.insert(shortage.life, (position, has_gap));
     }
 }
@@ -30,6 +31,11 @@ impl Statement {
     /// For a step that is about to run. From format 15 on.
     pub fn draw_without_locks(&mut self) {
         self.grants.iter_mut().for_each(|grants| grants.waive_locks());
+    }
+
+    /// Takes that back.
+    pub fn draw_with_locks(&mut self) {
+        self.grants.iter_mut().for_each(|grants| grants.require_locks());
     }
 
     pub fn draws_without_locks(&self) -> bool {

@@ -244,6 +244,10 @@ impl Grants {
         self.given.push(Grant { sequence: 0, life: 0, left: 0, given: Given::NoLocks });
     }
 
+    pub(super) fn require_locks(&mut self) {
+        self.given.retain(|it| !matches!(it.given, Given::NoLocks));
+    }
+
     pub(super) fn waives_locks(&self) -> bool {
         self.given.iter().any(|it| matches!(it.given, Given::NoLocks))
     }

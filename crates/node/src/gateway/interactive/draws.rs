@@ -4,7 +4,9 @@
 //! shard sees to the last of its own. All others need a step.
 //!
 //! One that arrived whole locks nothing, and its COMMIT draws afresh if others have drawn since. Should that change more than
-//! replies, it runs again with the locks.
+//! replies, it runs again with the locks. It takes them too if it calls `setval`, whose argument may rest on an id.
+
+use std::sync::atomic::Ordering::Relaxed;
 
 use front::Cancel;
 use sql::Statement;
@@ -12,7 +14,10 @@ use sql::Statement;
 use super::Interactive;
 use crate::{
     gateway::client::Draft,
-    rpc::{message::Notice, refusal::Refusal},
+    rpc::{
+        message::Notice,
+        refusal::{Cause, Refusal},
+    },
 };
 
 const DRAWS_AFRESH_SINCE: u8 = 15;
@@ -23,13 +28,29 @@ impl Interactive {
         is_whole && !self.locks_for_draws && pages::active_format() >= DRAWS_AFRESH_SINCE
     }
 
+    /// Whether its COMMIT might, with these as its next statements.
+    pub(super) fn may_replace_ids(&self, statements: &[Statement]) -> bool {
+        are_unlocked(statements) || self.is_drawing_without_locks()
+    }
+
+    /// Before a `setval` is made for these statements. That cannot be done again for other ids.
+    pub(super) fn keep_ids(&mut self, statements: &mut [Statement]) -> Result<(), Refusal> {
+        self.locks_for_draws = true;
+        statements.iter_mut().for_each(Statement::draw_with_locks);
+        if self.is_drawing_without_locks() {
+            self.client.locks_for_draws.store(true, Relaxed);
+            return Err(Cause::Conflict.into());
+        }
+        Ok(())
+    }
+
     pub(super) fn has_changes_beside(&self, index: usize) -> bool {
         let mut others = self.touched.iter().enumerate().filter(|(at, _)| *at != index);
         pages::active_format() >= 14 && others.any(|(_, it)| it.steps.unlocked_writes().next().is_some())
     }
 
     /// For a step that has stopped for values, and is then to run again.
-    pub(super) async fn lock_changes(
+    pub(super) async fn lock_changes_beside(
         &mut self,
         index: usize,
         has_drawn: bool,
@@ -48,15 +69,27 @@ impl Interactive {
             && let Some((at, _)) = self.earliest_unlocked(has_drawn.then_some(index))
         {
             // The last release locks all of a shard's changes at once.
-            let next =
-                self.earliest_unlocked(Some(at)).filter(|_| pages::active_format() >= 15 && !has_drawn);
-            let (touched, seed) = (&self.touched[at], self.client.token().0);
-            let (shard, lock) = (touched.shard.clone(), touched.steps.lock_writes(next.map(|it| it.1), seed));
-            let results =
-                self.run_on(shard.clone(), vec![lock], true, cancel).await.map_err(|it| it.at(&shard))?;
-            results.error.map_or(Ok(()), Err)?;
+            self.lock_changes_at(at, pages::active_format() < 15 || has_drawn, cancel).await?;
         }
         Ok(())
+    }
+
+    /// From format 15 on.
+    pub(super) async fn lock_all_changes(&mut self, cancel: &Cancel) -> Result<(), Refusal> {
+        while let Some((at, _)) = self.earliest_unlocked(None) {
+            self.lock_changes_at(at, false, cancel).await?;
+        }
+        Ok(())
+    }
+
+    /// Unless it is to lock them `all`, it stops at the first that came after an unlocked change elsewhere.
+    async fn lock_changes_at(&mut self, index: usize, all: bool, cancel: &Cancel) -> Result<(), Refusal> {
+        let next = self.earliest_unlocked(Some(index)).filter(|_| !all);
+        let (touched, seed) = (&self.touched[index], self.client.token().0);
+        let (shard, lock) = (touched.shard.clone(), touched.steps.lock_writes(next.map(|it| it.1), seed));
+        let results =
+            self.run_on(shard.clone(), vec![lock], true, cancel).await.map_err(|it| it.at(&shard))?;
+        Ok(results.error.map_or(Ok(()), Err)?)
     }
 
     /// The index of that write's shard, and its place among all the transaction's steps.
