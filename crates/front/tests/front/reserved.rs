@@ -270,3 +270,18 @@ async fn a_merchants_definer_has_none_of_the_platforms_rights_when_that_calls_it
     merchant.batch_execute(lift).await.unwrap();
     expect(&administrator, &[("SELECT lift()", "42501")]).await;
 }
+
+#[tokio::test]
+async fn a_dropped_policy_makes_a_table_suspect_and_a_paused_trigger_does_not() {
+    let (_server, [administrator, merchant, ..]) = roles().await;
+    let more = "CREATE POLICY every ON invoices USING (true); CREATE POLICY own ON invoices AS RESTRICTIVE USING (is_ours(branch));
+        CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+        CREATE TRIGGER pass BEFORE INSERT ON invoices FOR EACH ROW EXECUTE FUNCTION pass()";
+    administrator.batch_execute(&format!("{CREATE}; {more}")).await.unwrap();
+    let enable = "ALTER TABLE invoices ENABLE ROW LEVEL SECURITY";
+    let load = "ALTER TABLE invoices DISABLE TRIGGER pass; ALTER TABLE invoices ENABLE TRIGGER pass";
+    expect(&merchant, &[(load, "")]).await;
+    expect(&administrator, &[(&format!("BEGIN; {enable}; ROLLBACK"), "")]).await;
+    expect(&merchant, &[("DROP POLICY own ON invoices", "")]).await;
+    expect(&administrator, &[(enable, "42501")]).await;
+}

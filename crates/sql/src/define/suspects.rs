@@ -5,6 +5,7 @@
 use catalog::{
     Action, Catalog, Fill, ForeignKey, Id, Relation, Table, View,
     objects::{Body, Defined},
+    trigger::Trigger,
 };
 use host::{Map, Set};
 use values::Result;
@@ -66,6 +67,11 @@ fn calls_functions(table: &Table, catalog: &Catalog) -> bool {
             .any(|text| names_an_object(text, table, catalog))
 }
 
+/// A load of rows turns triggers off and on again, which adds no code.
+fn code_of_trigger(trigger: &Trigger) -> u64 {
+    hash(&Trigger { enabled: 'O', comment: None, ..trigger.clone() })
+}
+
 fn code_of_table(table: &Table, catalog: &Catalog, rights: &Rights) -> Set<u64> {
     let mut code = Set::default();
     for (at, column) in table.live_columns() {
@@ -79,8 +85,10 @@ fn code_of_table(table: &Table, catalog: &Catalog, rights: &Rights) -> Set<u64> 
     code.extend(acting_keys(table).map(|key| hash(&key.id)));
     code.extend(table.checks.iter().map(|check| hash(&check.condition)));
     code.extend(table.indexes.iter().flat_map(|index| index.expressions()).map(hash));
-    code.extend(table.triggers.iter().map(hash));
-    code.extend(table.policies.iter().map(|policy| hash(&(policy, rights.audience(policy.id)))));
+    code.extend(table.triggers.iter().map(code_of_trigger));
+    // They count as one, since to drop a restrictive policy widens the rest.
+    let policies = table.policies.iter().map(|it| (it.id, &it.using, &it.check, rights.audience(it.id)));
+    code.extend((!table.policies.is_empty()).then(|| hash(&Vec::from_iter(policies))));
     code.extend(table.query.iter().map(|view| hash(&view.query)));
     code.extend(table.parent().map(|parent| hash(&("partition", parent))));
     code.extend(table.has_row_security.then(|| hash(&"row security")));
@@ -89,7 +97,7 @@ fn code_of_table(table: &Table, catalog: &Catalog, rights: &Rights) -> Set<u64> 
 
 fn code_of_view(view: &View) -> Set<u64> {
     let sources = Vec::from_iter(view.sources.iter().map(|it| it.relation));
-    let triggers = view.stand_in.iter().flat_map(|it| &it.triggers).map(hash);
+    let triggers = view.stand_in.iter().flat_map(|it| &it.triggers).map(code_of_trigger);
     triggers.chain([hash(&(&view.query, sources, &view.parameters))]).collect()
 }
 
