@@ -40,7 +40,7 @@ Making the maker the real owner would have named it in dumps, and stopped cascad
 ## Tests
 
 `crates/front/tests/front/hidden_rows.rs` tries each kind of definition before and after the policy, alone and in series, and then uses every table, view and function.
-Before the fix, 117 of 205 single ways and 69 of 89 series got at the row. `reserved.rs` beside it has what must still work.
+Before the fix, 117 of 205 single ways and 69 of 89 series got at the row. A sweep of 1,400 series then found one more: a temporary namesake of a view that the merchant had taken, and that so no longer counted as another's. `reserved.rs` beside it has what must still work.
 
 ## What it costs, and what is left
 

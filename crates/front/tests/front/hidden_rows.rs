@@ -83,6 +83,7 @@ const WAYS: &[&str] = &[
     "ALTER SCHEMA public RENAME TO gone | CREATE SCHEMA public | CREATE TABLE public.invoices (id int, note int DEFAULT gone.all_notes()::int)
         | CREATE VIEW public.reviews WITH (security_invoker) AS SELECT * FROM gone.reviews",
     "CREATE TEMP VIEW unpaid AS SELECT 1 WHERE @ > 0",
+    "ALTER VIEW unpaid OWNER TO merchant | CREATE TEMP VIEW unpaid AS SELECT 1 WHERE @ > 0",
     "CREATE TABLE more_events PARTITION OF events (CHECK (@ > 0)) DEFAULT",
     "CREATE TABLE attached (id int, paid bool, CHECK (@ > 0)) | ALTER TABLE events ATTACH PARTITION attached FOR VALUES IN (1)",
     "ALTER DOMAIN code ADD CHECK (@ > 0) NOT VALID",

@@ -227,9 +227,7 @@ impl Definer<'_> {
 
         let suspects = &mut self.rights.suspects;
         for (id, old) in &before.outlines {
-            let was_anothers =
-                !old.is_own || old.schema.is_some() && earlier.suspects.authors.contains_key(id);
-            if was_anothers && after.outlines.get(id).is_none_or(|new| new.name != old.name) {
+            if !old.is_own && after.outlines.get(id).is_none_or(|new| new.name != old.name || new.is_own) {
                 suspects.freed_names.insert(old.name.into());
             }
         }

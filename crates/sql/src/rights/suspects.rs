@@ -17,7 +17,7 @@ use super::{Actor, Allowed, Authority, Demands, Rights, RoleKey, authority::desc
 pub struct Suspects {
     /// Who has changed each, as those roles were at the time. A foreign key is listed if its action runs such code.
     pub authors: BTreeMap<Id, Vec<Actor>>,
-    /// The names that such a role has taken away from others' objects. Their code may still use them.
+    /// The names of others' objects that such a role has dropped, renamed or taken. Their code may still use them.
     pub freed_names: BTreeSet<String>,
     /// The roles that such a role has allowed to do the same.
     pub deputies: BTreeSet<RoleKey>,
