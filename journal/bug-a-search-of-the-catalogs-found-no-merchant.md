@@ -12,7 +12,7 @@ To answer it, one statement would have to open every database. So it is refused,
 | Those that give no row | `count(*)` and `EXISTS` give one, and a table of that name in `postgres` would hide the gap |
 | **Those that look for a name or list tables, and show the schema or miss the table** | Chosen. The manual has the table |
 
-With the search path at a merchant, tools ask for a table's columns by its name alone, and mean that merchant. There we refuse only a search whose first column is the schema.
+With the search path at a merchant, tools ask for a table's columns by its name alone, and mean that merchant. There we refused only a search whose first column is the schema, which [was too little](bug-a-search-from-a-merchant-left-the-others-out.md).
 Nothing is refused while the role can read no other database, so a lone application in `postgres` is not affected. Finding that out lists the databases, which only such a query pays for.
 Stored code cannot ask for that list, so there the first column decides.
 

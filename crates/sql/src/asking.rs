@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub use values::{Question, Wants};
 use values::{Result, SqlError};
 
-use crate::{View, sqlite::context::Context};
+use crate::{View, across::Neighbours, sqlite::context::Context};
 
 /// What a statement's session has told the engine, and what more it can.
 #[derive(Clone, Debug, Default)]
@@ -69,6 +69,10 @@ impl Sender {
     /// `None` if the session does not say.
     pub(crate) fn view(&self) -> Option<&View> {
         self.sends_views.then(|| self.view.as_deref().unwrap_or(View::blank()))
+    }
+
+    pub fn neighbours(&self) -> Option<&Arc<Neighbours>> {
+        self.view.as_ref()?.neighbours.as_ref()
     }
 
     pub(crate) fn size_in_bytes(&self) -> usize {

@@ -15,7 +15,7 @@ use values::{Result, SqlError, Wants};
 
 use crate::{
     Statement,
-    asking::question,
+    asking::{Sender, question},
     catalog::{Catalog, Name},
     namespace::SYSTEM_SCHEMAS,
     scan,
@@ -119,6 +119,14 @@ impl Naming {
         }
     }
 
+    /// The same for this name, which the later entries of the path may be known to lack too.
+    pub(crate) fn check_lacked(&self, name: &str, sender: &Sender) -> Result<()> {
+        match self.leads == Leads::Onward && sender.neighbours().is_some_and(|it| it.surely_lack(name)) {
+            true => Ok(()),
+            false => self.check_absent(),
+        }
+    }
+
     /// For a statement that writes, and takes a number for a relation. Each database counts its own oids, so nothing
     /// says which one's catalog a client of several has it from.
     pub(crate) fn check_oid(&self) -> Result<()> {
@@ -194,7 +202,8 @@ pub fn explain(mut error: SqlError, statement: &Statement, database: &str, is_mi
         ("type" | "function", None) if values::is_builtin(name) || names_no_stranger() => Ok(()),
         _ if misses_schema && (!is_data || (kind != "relation" && name.contains('.'))) => no_schema(database),
         ("relation", None) if may_look_up && naming.leads == Leads::Onward => Err(question(Wants::LOOK_UP)),
-        ("relation" | "type" | "function" | "constraint", None) => naming.check_absent(),
+        ("relation" | "type" | "function", None) => naming.check_lacked(name, &statement.sender),
+        ("constraint", None) => naming.check_absent(),
         // The database's name is in a value, which was read as the client meant it, unless the scanner left it in the text.
         _ if name.split('.').next() == Some(database) && !is_in_text() => Ok(()),
         ("schema", _) => naming.check_seen(name),

@@ -201,11 +201,15 @@ impl Context {
             argument.oids().into_iter().any(is_foreign)
                 || Type::from_oid(argument.oid).is_none_or(|ty| !ty.is_integer() && ty != Type::Oid)
         };
-        if self.naming.moves_ids()
-            && (hidden == HiddenCatalogs::BySchema
-                || statement.template.contains('\'')
-                || statement.typed_arguments().any(may_name_other))
-        {
+        let is_of_others = || match hidden {
+            HiddenCatalogs::None => false,
+            HiddenCatalogs::ByPath => self.naming.leads == crate::Leads::Onward,
+            HiddenCatalogs::Whole => {
+                statement.template.contains('\'') || statement.typed_arguments().any(may_name_other)
+            }
+            HiddenCatalogs::BySchema => true,
+        };
+        if self.naming.moves_ids() && is_of_others() {
             let what = "searching the catalogs through a view or a function, on a connection to postgres,";
             return Err(SqlError::unsupported(
                 what,

@@ -92,6 +92,8 @@ pub enum Calls {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum HiddenCatalogs {
     None,
+    /// The stored query asks what the search path finds.
+    ByPath,
     Whole,
     /// The stored query tests a schema's name.
     BySchema,

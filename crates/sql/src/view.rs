@@ -28,6 +28,8 @@ crate::tagged! {
         pub is_timed: bool,
         /// See [`Statement::hold_tables`](crate::Statement::hold_tables).
         pub holds_tables: bool,
+        /// What the other databases of its search path have. From format 15.
+        pub neighbours: Option<std::sync::Arc<crate::across::Neighbours>>,
     }
 }
 
@@ -46,13 +48,15 @@ impl View {
             copies_read: Vec::new(),
             is_timed: false,
             holds_tables: false,
+            neighbours: None,
         };
         &BLANK
     }
 
     pub(crate) fn size_in_bytes(&self) -> usize {
         let names = self.cursors.iter().map(|name| size_of::<String>() + name.len());
-        size_of::<Self>() + size_of_val(&self.tables_in_use[..]) + names.sum::<usize>()
+        let neighbours = self.neighbours.as_ref().map_or(0, |it| it.size_in_bytes());
+        size_of::<Self>() + size_of_val(&self.tables_in_use[..]) + names.sum::<usize>() + neighbours
     }
 }
 

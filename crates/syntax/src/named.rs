@@ -124,7 +124,7 @@ impl Tables {
 }
 
 /// The terms of a set operation, or else the body itself.
-fn arms(body: &SetExpr) -> Vec<&SetExpr> {
+pub fn arms(body: &SetExpr) -> Vec<&SetExpr> {
     let (mut arms, mut pending) = (Vec::new(), vec![body]);
     while let Some(body) = pending.pop() {
         match body {

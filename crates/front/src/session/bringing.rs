@@ -472,10 +472,6 @@ impl<B: Backend> Session<'_, B> {
             routed.statement.hold_tables();
         }
         self.defer(routed, Reply::Kept)?;
-        self.run_pending_in_passing().await?;
-        match self.pending.kept.take() {
-            Some(answer) => Ok(answer.into_brought()),
-            None => fail!(INTERNAL, "a database's owner left a statement unanswered"),
-        }
+        self.kept_answer().await.map(sql::Answer::into_brought)
     }
 }

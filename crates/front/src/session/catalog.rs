@@ -14,13 +14,13 @@ use std::{
 };
 
 use sql::{
-    Leads, ListedDatabases, PUBLIC, Reached, Statement,
+    ListedDatabases, PUBLIC, Statement,
     oids::{self, Oid},
     scan::{Query, Schemas, Subject},
 };
 use values::{Result, SqlError};
 
-use super::{Session, control, transaction::Status};
+use super::{Session, along_path::Aim, control, transaction::Status};
 use crate::{
     Backend, Transaction,
     roles::{self, details::Among},
@@ -60,7 +60,7 @@ impl<B: Backend> Session<'_, B> {
         query: &Query,
         statement: &mut Statement,
         routed: Arc<str>,
-    ) -> Result<Arc<str>> {
+    ) -> Result<Aim> {
         let unsaid = Schemas::default();
         let schemas = query.names.asks_of_schemas.as_deref().unwrap_or(&unsaid);
         let (mut named, mut left_out) = (BTreeSet::new(), BTreeSet::new());
@@ -128,6 +128,7 @@ impl<B: Backend> Session<'_, B> {
             }
             is_confined = true;
         }
+        let has_asked_for_one = is_confined || is_qualified;
         is_confined |= schemas.follows_path;
         let may_widen =
             (is_negated || schemas.compares_unknown) && (!is_confined || schemas.has_alternatives);
@@ -143,7 +144,7 @@ impl<B: Backend> Session<'_, B> {
             self.check_oids_are_from(database, &unseen).await?;
         }
         if let Some(search) = &query.names.search
-            && !(is_confined || is_qualified || self.is_dumping())
+            && !(has_asked_for_one || self.is_dumping())
         {
             self.check_search(search, &statement.arguments, &routed).await?;
         }
@@ -160,17 +161,13 @@ impl<B: Backend> Session<'_, B> {
         } else if self.is_dumping() && (database != routed || (has_read_others && database == self.own)) {
             let what = "reading another database's catalogs in a read-only transaction with an empty search_path, as pg_dump does,";
             return Err(SqlError::unsupported(what, "Connect to that database."));
-        } else if database == routed {
-            return Ok(routed);
+        } else if database != routed {
+            self.turn_to(&database, statement);
         }
-        let reached = if database == self.own { Reached::ByConnection } else { Reached::ByQualifier };
-        (statement.naming.reached, statement.naming.leads) = (reached, Leads::Elsewhere);
-        statement
-            .naming
-            .session
-            .iter_mut()
-            .for_each(|session| session.privileges = self.access.privileges(&database));
-        Ok(database)
+        match query.may_test_path() {
+            true => self.follow_path(query, statement, database, has_asked_for_one).await,
+            false => Ok(Aim::One(database)),
+        }
     }
 
     async fn is_visible(&mut self, name: &Arc<str>, routed: &Arc<str>) -> Result<bool> {

@@ -15,6 +15,7 @@ mod across;
 mod activity;
 mod administer;
 mod advisory;
+mod along_path;
 mod asked;
 mod authority;
 mod bringing;
@@ -752,8 +753,17 @@ impl<'a, B: Backend> Session<'a, B> {
                 if query.is_block() || self.is_much_asked() {
                     is_awaited = self.supply_asked(query, &mut statement).boxed().await?;
                 }
-                if query.names.catalog && !query.may_change_schema && !self.sees_schemas() {
-                    database = Box::pin(self.aim_at_catalog(query, &mut statement, database)).await?;
+                let is_aimed = statement.sender.neighbours().is_some();
+                if query.names.catalog && !query.may_change_schema && !self.sees_schemas() && !is_aimed {
+                    database = match Box::pin(self.aim_at_catalog(query, &mut statement, database)).await? {
+                        along_path::Aim::One(database) => database,
+                        along_path::Aim::Several(shares) => {
+                            return self.send_shares(shares, statement, query, reply).boxed().await;
+                        }
+                    };
+                }
+                if statement.naming.leads == sql::Leads::Onward && query.may_excuse_absence() {
+                    self.supply_later_names(&database, &mut statement).boxed().await?;
                 }
                 if query.names.lists_databases
                     || query.names.lists_stored_settings

@@ -22,15 +22,18 @@ impl<B: Backend> Session<'_, B> {
         database: &Arc<str>,
     ) -> Result<()> {
         let Some((relations, is_by_name)) = search.sought(arguments) else { return Ok(()) };
-        let misses_merchants = if *database != self.own {
-            // A tool that has been pointed at one merchant means that one.
-            is_by_name && search.asks_who
-        } else if search.shows_schema {
-            is_by_name || search.lists_tables
+        let is_merchants = *database != self.own;
+        let misses_merchants = if search.shows_schema {
+            // A tool that has been pointed at one merchant means that one's list.
+            is_by_name || search.lists_tables && !is_merchants
+        } else if search.counts && is_merchants {
+            is_by_name && search.lists_tables
         } else {
-            // So does one that asks about a table of `postgres` itself, which its transaction may have made.
+            // It asks about a table of this database if that has it, or if its transaction may have made it.
             let exact = Vec::from_iter(relations.iter().filter(|it| it.is_exact).map(|it| &*it.name));
-            !relations.is_empty() && self.block.changes.is_empty() && !self.has_any_relation(&exact).await?
+            !relations.is_empty()
+                && self.block.changes.is_empty()
+                && !self.has_any_relation(database, &exact).await?
         };
         if misses_merchants && !self.other_databases(database).await?.is_empty() {
             return Err(SqlError::unsupported(
@@ -79,7 +82,7 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
-    async fn has_any_relation(&mut self, names: &[&str]) -> Result<bool> {
+    async fn has_any_relation(&mut self, database: &Arc<str>, names: &[&str]) -> Result<bool> {
         if names.is_empty() {
             return Ok(false);
         }
@@ -87,7 +90,7 @@ impl<B: Backend> Session<'_, B> {
         names.iter().for_each(|name| arguments.push_string(name));
         let list = Vec::from_iter((1..=names.len()).map(|at| format!("${at}"))).join(", ");
         let query = format!("SELECT FROM pg_catalog.pg_class WHERE relname IN ({list})");
-        self.ask_apart(self.own.clone(), Statement::new(query.into(), arguments, Effect::Read)).await
+        self.ask_apart(database.clone(), Statement::new(query.into(), arguments, Effect::Read)).await
     }
 
     /// Whether the query gives a row.

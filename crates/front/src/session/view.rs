@@ -77,6 +77,7 @@ impl<B: Backend> Session<'_, B> {
             copies_read: statement.copies_read().into(),
             is_timed: false,
             holds_tables: statement.holds_tables(),
+            neighbours: statement.sender.neighbours().cloned(),
         };
         view.tables_in_use.sort_unstable();
         view.tables_in_use.dedup();

@@ -170,7 +170,7 @@ async fn a_filter_on_a_schema_reads_its_database_or_is_refused() {
 
 #[tokio::test]
 async fn a_condition_that_may_admit_other_schemas_is_refused() {
-    let (_server, pool) = platform().await;
+    let (server, pool) = platform().await;
     check(&pool, &[("SET search_path = mine", "")]).await;
     let listed = "SELECT schemaname FROM pg_tables";
     for query in [
@@ -219,16 +219,10 @@ async fn a_condition_that_may_admit_other_schemas_is_refused() {
     for (query, expected) in [
         ("@ WHERE schemaname NOT IN ('pg_catalog', 'information_schema')", "mine"),
         ("@ WHERE schemaname NOT IN ('pg_catalog', 'information_schema', 'topology')", "mine"),
-        ("@ WHERE tablename BETWEEN 't' AND 't' AND has_schema_privilege(schemaname, 'USAGE')", "mine"),
-        ("@ WHERE tablename BETWEEN 't' AND 't' AND left(schemaname, 3) <> 'pg_'", "mine"),
-        ("@ t WHERE tablename BETWEEN 't' AND 't' AND substring(t.schemaname FROM 1 FOR 3) != 'pg_'", "mine"),
-        ("@ WHERE tablename BETWEEN 't' AND 't' AND NOT starts_with(schemaname, 'pg_')", "mine"),
         ("@ WHERE schemaname = 'theirs' AND schemaname <> 'mine'", "theirs"),
         ("@ WHERE current_schema() = schemaname AND has_schema_privilege(schemaname, 'USAGE')", "mine"),
         ("@ WHERE schemaname IN (SELECT nspname FROM pg_namespace WHERE nspname = 'theirs')", "theirs"),
-        ("@ JOIN pg_namespace ON nspname = schemaname WHERE tablename BETWEEN 't' AND 't'", "mine"),
         ("SELECT oid::regclass FROM pg_class WHERE oid::regclass::text = 'theirs.t'", "theirs.t"),
-        ("SELECT s FROM (SELECT schemaname AS s, tablename FROM pg_tables) l WHERE tablename = 't'", "mine"),
         ("@ WHERE schemaname NOT LIKE 'pg/_' || '%' ESCAPE '/'", "mine"),
         (
             "SELECT 1 WHERE NOT EXISTS (@ WHERE schemaname = 'theirs') AND NOT EXISTS (@ WHERE schemaname = 'theirs')",
@@ -240,9 +234,26 @@ async fn a_condition_that_may_admit_other_schemas_is_refused() {
             "1t",
         ),
         ("WITH l AS (@) SELECT * FROM l WHERE schemaname = 'theirs'", "theirs"),
-        ("SELECT * FROM (@ WHERE tablename = 't') l", "mine"),
     ] {
         check(&pool, &[(&query.replace('@', listed), expected)]).await;
+    }
+    // These single out no schema. So they would leave a merchant out, unless the role has only one.
+    let merchant = log_in(&server, "merchant", "first", "postgres").await.unwrap();
+    check(&merchant, &[("SET search_path = mine", "")]).await;
+    for query in [
+        "@ WHERE # AND has_schema_privilege(schemaname, 'USAGE')",
+        "@ WHERE # AND left(schemaname, 3) <> 'pg_'",
+        "@ t WHERE # AND substring(t.schemaname FROM 1 FOR 3) != 'pg_'",
+        "@ WHERE # AND NOT starts_with(schemaname, 'pg_')",
+        "@ JOIN pg_namespace ON nspname = schemaname WHERE #",
+        "SELECT s FROM (SELECT schemaname AS s, tablename FROM pg_tables) l WHERE #",
+        "SELECT * FROM (@ WHERE #) l",
+    ] {
+        for test in ["tablename = 't'", "tablename BETWEEN 't' AND 't'", "length(tablename) = 1"] {
+            let query = query.replace('@', listed).replace('#', test);
+            check(&pool, &[(&query, REFUSED)]).await;
+            check(&merchant, &[(&query, "mine")]).await;
+        }
     }
 }
 
@@ -386,6 +397,11 @@ async fn a_search_of_all_schemas_does_not_leave_merchants_out() {
         "SELECT nspname FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE relname IN ('t', 'u')",
         "SELECT relnamespace::regnamespace FROM pg_class WHERE lower(relname) = 't'",
         "SELECT routine_schema FROM information_schema.routines WHERE routine_name = 'pay'",
+        "SELECT routine_name, routine_schema FROM information_schema.routines WHERE routine_name >= 'pay'",
+        "SELECT format('DROP TABLE %I.t', schemaname) FROM pg_tables WHERE tablename = 't'",
+        "SELECT current_schema(), count(DISTINCT schemaname) FROM pg_tables WHERE tablename = 't'",
+        "SELECT relnamespace::regnamespace FROM pg_class WHERE relname = 't' AND tableoid = 'pg_class'::regclass",
+        "DO $$ DECLARE r record; BEGIN FOR r IN SELECT tablename, schemaname FROM pg_tables WHERE tablename ~ 't' LOOP END LOOP; END $$",
         "DO $$ DECLARE s text; BEGIN FOR s IN SELECT schemaname FROM pg_tables WHERE tablename = 't' LOOP END LOOP; END $$",
     ];
     let others = [
@@ -417,7 +433,10 @@ async fn a_search_of_all_schemas_does_not_leave_merchants_out() {
         ),
         ("SET search_path = mine", ""),
         (&format!("{columns} = 't'"), "a"),
-        (others[0], "1"),
+        (others[0], REFUSED),
+        (others[2], REFUSED),
+        ("SELECT tablename FROM pg_tables WHERE tablename = 'plans'", REFUSED),
+        ("SELECT count(*) FROM pg_tables WHERE tablename = 't' AND schemaname = current_schema", "1"),
     ];
     check(&pool, &steps).await;
     for search in who {
@@ -426,6 +445,14 @@ async fn a_search_of_all_schemas_does_not_leave_merchants_out() {
     // This role has no other database.
     let merchant = log_in(&server, "merchant", "first", "postgres").await.unwrap();
     check(&merchant, &[("SET search_path = mine", ""), (who[0], "mine")]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "SELECT column_name")]
+async fn known_bug_the_details_of_a_table_that_is_asked_for_by_name_alone_are_one_merchants() {
+    let (_server, pool) = platform().await;
+    let columns = "SELECT column_name FROM information_schema.columns WHERE table_name = 't'";
+    check(&pool, &[("SET search_path = mine", ""), (columns, "a,a")]).await;
 }
 
 async fn define_types(pool: &Client) {
@@ -555,7 +582,8 @@ async fn a_schemas_name_may_be_joined_or_handed_on_if_nothing_could_name_another
         ("@ WHERE schemaname || '.' || tablename = 'theirs.t'", "theirs"),
         ("@ t WHERE (t.schemaname || '.' || t.tablename) IN ('theirs.t', 'absent.t')", "theirs"),
         ("# ORDER BY s", "mine.t"),
-        ("# WHERE tablename = 't' AND s NOT LIKE 'pg_%'", "mine.t"),
+        ("# WHERE tablename <> 'u' AND s NOT LIKE 'pg_%'", "mine.t"),
+        ("# WHERE tablename = 't' AND s NOT LIKE 'pg_%'", REFUSED),
         ("WITH l (s, t) AS (SELECT schemaname, tablename FROM pg_tables) SELECT s FROM l", "mine"),
         ("# WHERE 1 = 1 AND pg_table_size(s) >= 0 LIMIT 5", "mine.t"),
         ("@ t WHERE t::text IS NOT NULL", "mine"),

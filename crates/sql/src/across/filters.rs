@@ -61,7 +61,7 @@ pub struct Scope {
 }
 
 /// Whether a join keeps the unmatched rows on its left and on its right, and what it matches by.
-fn sides(join: &ast::Join) -> (bool, bool, &JoinConstraint) {
+pub fn sides(join: &ast::Join) -> (bool, bool, &JoinConstraint) {
     use JoinOperator::*;
     match &join.join_operator {
         Join(constraint) | Inner(constraint) | CrossJoin(constraint) => (false, false, constraint),

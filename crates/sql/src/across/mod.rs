@@ -23,6 +23,7 @@
 //! | `fleet` | Makes one table of many databases' |
 //! | `shared` | Marks a database as shared, and a rest as having gone by a copy of it |
 //! | `keys`, `referring` | Keep a foreign key to another database, and declare one |
+//! | `neighbours`, `visible` | Let the catalogs, and a name that finds nothing, go by the whole search path |
 //! | `rows` | Packs those rows, and unpacks them at home |
 
 mod columns;
@@ -31,6 +32,7 @@ pub(crate) mod fleet;
 pub(crate) mod header;
 pub(crate) mod keys;
 mod known;
+mod neighbours;
 mod part;
 mod reduce;
 mod referring;
@@ -38,16 +40,20 @@ pub(crate) mod rows;
 pub(crate) mod shared;
 mod split;
 mod tables;
+mod visible;
 
 pub use fleet::Gather;
 pub use header::{Attribute, Header};
 pub use keys::{KeyWork, MissingKeys, Referenced, keys_may_cross, was_not_fetched};
 pub use known::KnownParts;
+pub use neighbours::{Kind, Listing, Neighbours};
 pub use part::{Excerpt, OfFleet, Part};
 pub use referring::{Reference, Referring};
 pub use rows::{MAX_BROUGHT_BYTES, brings_too_much};
 pub use shared::{CopyRead, MAX_SHARED_BYTES, SHARED};
 pub use split::{LookUp, Place, Split, Spread};
+pub(crate) use visible::may_test_path;
+pub use visible::{Sight, spans_path};
 
 /// How the schemas begin that stand for brought rows. Only the session's own text has them.
 pub(crate) const BROUGHT: &str = "pg_brought_";

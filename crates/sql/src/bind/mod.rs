@@ -79,6 +79,7 @@ pub use collation::check_collation;
 use constants::Constants;
 pub use expression::{column_name, written_name};
 pub use function::special_name;
+pub use interpreted::labelled;
 pub use meaning::{Meanings, Reach};
 pub use own::call_as_cast;
 use scope::{Clause, Scope};
@@ -556,6 +557,8 @@ impl<'a> Binder<'a> {
                 HiddenCatalogs::BySchema
             } else if may_tell_schema {
                 HiddenCatalogs::Whole
+            } else if crate::across::may_test_path(query) {
+                HiddenCatalogs::ByPath
             } else {
                 HiddenCatalogs::None
             };

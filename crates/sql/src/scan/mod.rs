@@ -43,6 +43,7 @@ pub use names::Names;
 pub use placement::Placement;
 pub use prepare::Constant;
 pub use role::{Right, RoleAction, RoleChange};
+pub(crate) use search::NAMES_OF_RELATIONS;
 pub use search::Search;
 pub use subject::{Schemas, Subject};
 pub use syntax::locate;
@@ -162,7 +163,7 @@ impl Query {
         tokens.iter().take(MOST_TOKENS).take_while(is_plain).last().map(|last| text[..last.end].into())
     }
 
-    fn words(&self) -> impl Iterator<Item = &str> {
+    pub(crate) fn words(&self) -> impl Iterator<Item = &str> {
         self.template.split(|it: char| !it.is_alphanumeric() && it != '_')
     }
 

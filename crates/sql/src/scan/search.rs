@@ -10,7 +10,7 @@ use super::{
 };
 use crate::Arguments;
 
-const NAMES_OF_RELATIONS: [&str; 8] = [
+pub const NAMES_OF_RELATIONS: [&str; 8] = [
     "relname",
     "tablename",
     "table_name",
@@ -41,11 +41,14 @@ pub struct Search {
     /// What it compares a relation's name with, and what the name of anything else.
     relations: Vec<Filter>,
     others: Vec<Filter>,
+    /// It picks names in a way that no filter stands for, as by BETWEEN.
+    has_other_test: bool,
+    pub counts: bool,
     pub lists_tables: bool,
     /// Its result tells which schema each row is from.
     pub shows_schema: bool,
-    /// That is its first column, so it asks who has something.
-    pub asks_who: bool,
+    /// It names that column, and does not only get it from a `*`.
+    pub(super) asks_who: bool,
 }
 
 impl Search {
@@ -68,14 +71,13 @@ impl Search {
                 || name == "pg_namespace";
             let is_schema = filter::is_column(&name) || ["regnamespace", "regclass"].contains(&&*name);
             search.shows_schema |= is_schema && place != Place::Condition;
-            search.asks_who |= is_schema && name != "regclass" && is_in_first_column(text, &tokens[..index]);
-            if place == Place::Condition {
-                let sought = || filter::sought_by(text, tokens, index);
-                if NAMES_OF_RELATIONS.contains(&&*name) {
-                    search.relations.extend(sought());
-                } else if OTHER_NAMES.contains(&&*name) {
-                    search.others.extend(sought());
-                }
+            search.asks_who |= is_schema && name != "regclass" && place != Place::Condition;
+            search.counts |= name == "count" && at(index + 1).eat("(");
+            if place == Place::Condition && is_name_column(&name) {
+                let sought = filter::sought_by(text, tokens, index);
+                search.has_other_test |= sought.is_empty() && !only_joins_or_leaves_out(text, tokens, index);
+                let is_of_relation = NAMES_OF_RELATIONS.contains(&&*name);
+                if is_of_relation { &mut search.relations } else { &mut search.others }.extend(sought);
             }
         }
         search.shows_schema |= has_star && has_schema_column;
@@ -84,7 +86,7 @@ impl Search {
     }
 
     pub(super) fn has_names(&self) -> bool {
-        !self.relations.is_empty() || !self.others.is_empty()
+        self.has_other_test || !self.relations.is_empty() || !self.others.is_empty()
     }
 
     /// The names of relations that it looks for, and whether it looks for any name. `None` if it looks for something of the
@@ -97,8 +99,30 @@ impl Search {
         let asked = |filter: &Filter| filter.asked(arguments).unwrap_or_else(unread);
         let relations = Vec::from_iter(self.relations.iter().flat_map(asked));
         let is_by_name = !relations.is_empty() || self.others.iter().flat_map(asked).next().is_some();
-        Some((relations, is_by_name))
+        Some((relations, is_by_name || self.has_other_test))
     }
+}
+
+fn is_name_column(name: &str) -> bool {
+    NAMES_OF_RELATIONS.contains(&name) || OTHER_NAMES.contains(&name)
+}
+
+/// Whether the column at `index` is only equated with another of names, put behind its schema's, or kept from being something.
+fn only_joins_or_leaves_out(text: &str, tokens: &[Token], index: usize) -> bool {
+    /// As in `quote_ident(t.schemaname) || '.' || quote_ident(t.tablename)`.
+    const MOST_BETWEEN: usize = 12;
+    let says =
+        |at: usize, phrases: &[&str]| Cursor::new(text, &tokens[at.min(tokens.len())..]).eat_any(phrases);
+    let is_column =
+        |at: usize| tokens.get(at).is_some_and(|it| it.is_name() && is_name_column(&cursor::name(text, it)));
+    let start = if index > 1 && says(index - 1, &["."]) { index - 2 } else { index };
+    let mut operand = (index.saturating_sub(MOST_BETWEEN)..index)
+        .rev()
+        .take_while(|&at| !says(at, &["and", "or", "where", "on"]));
+    operand.any(|at| tokens[at].is_name() && filter::is_column(&cursor::name(text, &tokens[at])))
+        || says(index + 1, &["not", "!", "< >", "is not null"])
+        || says(index + 1, &["="]) && is_column(if says(index + 3, &["."]) { index + 4 } else { index + 2 })
+        || start > 1 && says(start - 1, &["="]) && is_column(start - 2)
 }
 
 /// Whether what begins here ties the query to the search path, to the system's schemas, or to one object.
@@ -107,12 +131,18 @@ fn is_confinement(text: &str, tokens: &[Token], index: usize, place: Place) -> b
     if matches!(token.kind, Kind::String | Kind::Parameter) {
         rest.rest = &tokens[index + 1..];
         let is_cast = rest.eat_any(&[":: pg_catalog .", "::", "as pg_catalog .", "as"]);
-        if is_cast && rest.eat_any(&["regclass", "regnamespace", "regproc", "regprocedure"]) {
+        // As in `classoid = 'pg_class'::regclass`, which every database has.
+        let is_systems = || cursor::string(text, token).is_some_and(|it| filter::is_of_system(&it));
+        if is_cast
+            && (rest.eat_any(&["regnamespace", "regproc", "regprocedure"])
+                || rest.eat("regclass") && !is_systems())
+        {
             return true;
         }
     } else if token.is_name() {
         let name = cursor::name(text, token);
-        if name.ends_with("_is_visible") || name.starts_with("to_reg") || name.starts_with("current_schema") {
+        let follows_path = name.ends_with("_is_visible") || name.starts_with("current_schema");
+        if follows_path && place != Place::Other || name.starts_with("to_reg") {
             return true;
         }
         rest.rest = &tokens[index + 1..];
@@ -127,13 +157,4 @@ fn is_confinement(text: &str, tokens: &[Token], index: usize, place: Place) -> b
         }
     }
     matches!(filter::around(text, tokens, index, place, false), Some(Use::Filters(all)) if all.iter().any(Filter::names_only_system))
-}
-
-/// Whether what follows these tokens is in the first column of the statement's own select list.
-fn is_in_first_column(text: &str, before: &[Token]) -> bool {
-    const NEAR: usize = 16;
-    let says = |token: &Token, word: &str| token.text(text).eq_ignore_ascii_case(word);
-    let ends_column =
-        |token: &Token| token.kind == Kind::Comma || says(token, "from") || says(token, "select");
-    matches!(before, [first, rest @ ..] if rest.len() < NEAR && says(first, "select") && !rest.iter().any(ends_column))
 }

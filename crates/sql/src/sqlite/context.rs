@@ -195,7 +195,12 @@ impl Context {
 
     /// For whatever is about to answer that this name finds nothing.
     pub fn check_absent(&self, name: &Name) -> Result<()> {
-        if name.schema.is_none() { self.naming.check_absent() } else { Ok(()) }
+        if name.schema.is_none() { self.naming.check_lacked(&name.name, &self.sender) } else { Ok(()) }
+    }
+
+    /// Whether a database before this one on the search path has that name.
+    pub fn is_hidden(&self, kind: crate::across::Kind, name: &str) -> bool {
+        self.sender.neighbours().is_some_and(|it| it.earlier.has(kind, name))
     }
 
     pub fn temporary_schema(&self) -> Option<Id> {
@@ -254,6 +259,7 @@ impl Context {
     pub fn is_visible(&self, relation: Relation) -> bool {
         let mut earlier = self.visible_schemas().iter().take_while(|&&schema| schema != relation.schema());
         self.is_on_path(relation.schema())
+            && !self.is_hidden(crate::across::Kind::Relation, relation.name())
             && earlier.all(|&schema| self.catalog.find_in(schema, relation.name()).is_none())
     }
 

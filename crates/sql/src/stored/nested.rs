@@ -175,7 +175,7 @@ fn admit(context: &mut Context, plan: &Plan) -> Result<()> {
         ));
     }
     check_is_allowed(plan, &caller)?;
-    if plan.hidden_catalogs == HiddenCatalogs::BySchema {
+    if matches!(plan.hidden_catalogs, HiddenCatalogs::ByPath | HiddenCatalogs::BySchema) {
         context.check_hidden_catalogs(plan.hidden_catalogs, &caller)?;
     }
     if !plan.writes && !matches!(plan.work, Work::SetConstraints(..)) {

@@ -106,6 +106,8 @@ impl Prepared {
         }
         if plan.reads_catalogs && crate::scan::asks_of_schemas(text)? {
             plan.hidden_catalogs = HiddenCatalogs::BySchema;
+        } else if plan.reads_catalogs && crate::across::may_test_path(text) {
+            plan.hidden_catalogs = plan.hidden_catalogs.max(HiddenCatalogs::ByPath);
         }
         let field = |(column, &ty): (&crate::Column, &values::Type)| {
             let alias = (ty == values::Type::Oid && column.oid != ty.oid()).then_some(column.oid);

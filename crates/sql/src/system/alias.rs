@@ -305,8 +305,12 @@ fn signature(id: Id) -> Option<String> {
 
 /// The database's own function of this name that `fits`, if there is just one.
 fn own_function(context: &Context, text: &str, fits: impl Fn(Id) -> bool) -> Result<Option<Id>> {
-    let mut found = context.catalog.callables(&context.name_in(text)?, &context.path);
+    let name = context.name_in(text)?;
+    let mut found = context.catalog.callables(&name, &context.path);
     found.retain(|object| object.as_function().is_some() && fits(object.id));
+    if found.is_empty() && !values::is_builtin(&name.name) && FUNCTIONS.iter().all(|it| it[1] != name.name) {
+        context.check_absent(&name)?;
+    }
     Ok(found.pop().filter(|_| found.is_empty()).map(|object| object.id))
 }
 

@@ -38,7 +38,14 @@ impl Context {
         match path.contains(&object.schema)
             && first.is_none_or(|first| first.schema == object.schema)
             && !values::is_builtin(name)
-        {
+            && !self.is_hidden(
+                if object.as_type().is_some() {
+                    crate::across::Kind::Type
+                } else {
+                    crate::across::Kind::Function
+                },
+                name,
+            ) {
             true => quote(name),
             false => self.qualified_name(object.schema, name),
         }

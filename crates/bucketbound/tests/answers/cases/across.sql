@@ -104,3 +104,61 @@ SELECT * FROM notes ORDER BY id
 SELECT * FROM notes
 BEGIN; DELETE FROM users WHERE id = 2
 SELECT * FROM users, plans; COMMIT
+
+## The catalogs show what the whole search path finds (brought)
+CREATE SCHEMA near; CREATE SCHEMA yonder; CREATE SCHEMA farther; CREATE SCHEMA bare
+CREATE TABLE near.bills (id int PRIMARY KEY); CREATE TABLE near.twice (near int); CREATE VIEW near.masked AS SELECT 1 AS one;
+  CREATE TABLE yonder.twice (yonder int); CREATE TABLE yonder.masked (n int); CREATE TABLE yonder.fees (region text PRIMARY KEY, fee numeric);
+  CREATE TABLE farther.fees (n int); CREATE TABLE farther.areas (n int); CREATE TYPE yonder.mood AS ENUM ('calm');
+  CREATE TYPE near.hue AS ENUM ('red'); CREATE TYPE yonder.hue AS ENUM ('blue'); CREATE FUNCTION yonder.levy() RETURNS int LANGUAGE sql AS 'SELECT 1'
+SET search_path = near, nowhere, bare, yonder, farther
+SELECT relname FROM pg_class WHERE relname = 'fees' AND pg_table_is_visible(oid)
+SELECT count(*) FROM pg_class c WHERE pg_catalog.pg_table_is_visible(c.oid) AND c.relname = $1 \bind areas
+SELECT EXISTS (SELECT FROM pg_class WHERE relname = 'absent' AND pg_table_is_visible(oid))
+SELECT relname FROM pg_class WHERE relname = 'masked' AND relkind = 'r' AND pg_table_is_visible(oid)
+SELECT attname FROM pg_class c JOIN pg_attribute ON attrelid = c.oid WHERE relname = 'twice' AND pg_table_is_visible(c.oid) AND attnum > 0
+SELECT relname, attname FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
+  WHERE relname = ANY ($1) AND pg_table_is_visible(c.oid) AND attnum > 0 ORDER BY relname DESC, attnum \bind {fees,twice,areas}
+-- As Django lists them, and as psql does.
+SELECT c.relname, c.relkind, obj_description(c.oid, 'pg_class') FROM pg_catalog.pg_class c
+  LEFT JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind IN ('f', 'm', 'p', 'r', 'v')
+  AND n.nspname NOT IN ('pg_catalog', 'pg_toast') AND pg_catalog.pg_table_is_visible(c.oid)
+SELECT n.nspname AS "Schema", c.relname AS "Name" FROM pg_class c LEFT JOIN pg_namespace n ON n.oid = c.relnamespace
+  WHERE c.relkind IN ('r', 'p', '') AND n.nspname <> 'pg_catalog' AND pg_table_is_visible(c.oid) ORDER BY 1, 2
+SELECT c.oid::regclass::text FROM pg_class c WHERE relname ~ '^(fees|pg_class|bills)$' AND pg_table_is_visible(c.oid) ORDER BY 1
+SELECT DISTINCT relkind FROM pg_class WHERE relname IN ('bills', 'fees') AND pg_table_is_visible(oid)
+SELECT relname, pg_table_is_visible(c.oid) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = 'yonder' ORDER BY 1
+SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+  WHERE nspname = ANY (current_schemas(false)) AND relname IN ('twice', 'fees') ORDER BY 2, 1
+SELECT count(*) FROM information_schema.tables WHERE table_name = 'areas' AND table_schema = ANY (current_schemas(false))
+SELECT typname, enumlabel FROM pg_type t JOIN pg_enum ON enumtypid = t.oid WHERE pg_type_is_visible(t.oid) ORDER BY 1
+SELECT count(*) FROM pg_type WHERE typname = 'mood' AND pg_type_is_visible(oid)
+SELECT count(*) FROM pg_proc WHERE proname = 'levy' AND pg_function_is_visible(oid)
+SELECT attname FROM pg_attribute WHERE attrelid = 'bills'::regclass AND attnum > 0 AND pg_type_is_visible(atttypid)
+SELECT relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace AND nspname IN (SELECT unnest(current_schemas(false))) WHERE relname = 'areas'
+-- As Rails lists enums, and as JDBC ranks types.
+SELECT t.typname, n.nspname, count(enumlabel) FROM pg_enum JOIN pg_type t ON t.oid = enumtypid JOIN pg_namespace n ON t.typnamespace = n.oid
+  WHERE n.nspname = ANY (current_schemas(false)) GROUP BY t.oid, n.nspname, t.typname
+SELECT typname, r FROM pg_type, generate_series(1, array_upper(current_schemas(false), 1)) s (r) WHERE typname = 'hue' ORDER BY r DESC LIMIT 1
+? SELECT count(*) = 2 FROM pg_class WHERE relname IN ('bills', 'fees') AND pg_table_is_visible(oid)
+? SELECT relname FROM pg_class WHERE relkind = 'r' AND pg_table_is_visible(oid) ORDER BY 1 LIMIT 2
+? SELECT relname FROM pg_class WHERE relname IN ('bills', 'fees', 'areas') AND pg_table_is_visible(oid) ORDER BY length(relname), 1
+? DO $$ BEGIN ASSERT EXISTS (SELECT FROM pg_class WHERE relname = 'fees' AND pg_table_is_visible(oid)); END $$
+BEGIN; CREATE TABLE bare.late (n int); DROP TABLE yonder.fees;
+  SELECT relname, relnatts FROM pg_class WHERE relname IN ('late', 'fees') AND pg_table_is_visible(oid) ORDER BY 1
+ROLLBACK
+-- A name that no entry has is absent.
+SELECT to_regclass('absent'), to_regtype('absent'), to_regproc('absent'), to_regprocedure('absent()'), to_regclass('bills')
+SELECT typname FROM pg_type WHERE oid = to_regtype($1) \bind hstore
+DROP INDEX IF EXISTS absent_like; DROP TABLE IF EXISTS absent; DROP TYPE IF EXISTS absent; DROP FUNCTION IF EXISTS absent()
+ALTER TABLE IF EXISTS absent ADD n int
+DROP INDEX CONCURRENTLY IF EXISTS absent_like
+BEGIN; ALTER TABLE bills DROP CONSTRAINT bills_pkey; DROP INDEX IF EXISTS bills_id_like; COMMIT
+DO $$ BEGIN DROP VIEW IF EXISTS absent; END $$
+? SELECT to_regclass('fees')
+? SELECT to_regclass('fe' || 'es')
+? SELECT to_regtype('mood')
+? SELECT to_regproc('levy')
+? DROP TABLE IF EXISTS areas
+? BEGIN; CREATE TABLE yonder.fresh (n int); SELECT to_regclass('fresh')
+ROLLBACK
