@@ -19,9 +19,16 @@ const MOST_TEMPLATES: usize = 1 << 16;
 const DOUBT: u8 = 64;
 
 #[derive(Default)]
+struct Doubts {
+    /// How much is left, by the hash of a template, or of that and a suspect's name.
+    left: Map<u64, u8>,
+    /// The hashes of a template and of a database from which it last went further. No other merchant can wear that doubt down.
+    strays: Set<u64>,
+}
+
+#[derive(Default)]
 pub struct Paths {
-    /// How much doubt is left, by the hash of a template, or of that and a suspect's name.
-    doubts: Mutex<Map<u64, u8>>,
+    doubts: Mutex<Doubts>,
     /// A bit for the hash of each database that may have a fleet table. Most statements look at nothing else.
     suspects: [AtomicU64; 32],
     has_suspects: std::sync::atomic::AtomicBool,
@@ -71,15 +78,24 @@ impl Paths {
     }
 
     pub fn stays_at_home(&self, database: &str, template: u64) -> bool {
-        self.doubts.lock().get(&self.key(database, template)) == Some(&0)
+        let known = self.doubts.lock();
+        known.left.get(&self.key(database, template)) == Some(&0)
+            && (known.strays.is_empty() || !known.strays.contains(&(template ^ hash(database))))
     }
 
     pub fn note(&self, database: &str, template: u64, stayed_at_home: bool) {
         let mut known = self.doubts.lock();
-        if known.len() >= MOST_TEMPLATES {
-            known.clear();
+        if known.left.len() >= MOST_TEMPLATES {
+            known.left.clear();
         }
-        let doubt = known.entry(self.key(database, template)).or_default();
+        if known.strays.len() >= MOST_TEMPLATES {
+            known.strays.clear();
+        }
+        match stayed_at_home {
+            true => known.strays.remove(&(template ^ hash(database))),
+            false => known.strays.insert(template ^ hash(database)),
+        };
+        let doubt = known.left.entry(self.key(database, template)).or_default();
         *doubt = if stayed_at_home { doubt.saturating_sub(1) } else { DOUBT };
     }
 }

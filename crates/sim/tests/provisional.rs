@@ -173,13 +173,9 @@ fn a_copy_of_a_shared_database_is_read_as_by_default_and_a_fleet_table_comes_fir
         assert_eq!(rival.say(fleet).await, "");
         let mut client = Client::new(cluster, 0, PROVISIONAL).await;
         let sum = "SELECT sum(cents) FROM postgres.balance";
-        // As by default, the first try only teaches the session what that table is.
-        for refusal in ["40001", "0A000"] {
-            for session in [&mut rival, &mut client] {
-                session.say(read.0).await;
-                assert_eq!([session.say(sum).await, session.say("ROLLBACK").await], [refusal, ""]);
-            }
-        }
+        client.follow(&[read, (sum, "0A000", true), ("ROLLBACK", "", false)]).await;
+        rival.say(read.0).await;
+        assert_eq!([rival.say(sum).await, rival.say("ROLLBACK").await], ["0A000", ""]);
         client.follow(&[("BEGIN", "", false), (sum, "1", true), ("COMMIT", "", false)]).await;
     });
 }

@@ -48,6 +48,8 @@ SELECT public.invoices.id, public.rates.factor FROM public.invoices, public.rate
 SELECT count(*) FROM invoices a JOIN m1.invoices b USING (id) WHERE a.database LIKE '%2'
 SELECT sum(cents * $1), count(*) FROM invoices WHERE database = ANY ($2) AND note <> $3 \bind 2|{m1,m3}|b
 SELECT id FROM invoices WHERE id > $1 ORDER BY id LIMIT $2 \bind 3|4
+SELECT upper(code), upper(note || 'é'), count(*) FROM invoices WHERE code NOT ILIKE 'É1' GROUP BY 1, 2 ORDER BY 1, 2
+SELECT upper(min(code)), count(code) FROM invoices WHERE upper(code) <> 'É0'
 SELECT sum(note) FROM invoices
 SELECT id, count(*) FROM invoices
 SELECT sum(cents / (id - 3)) FROM invoices
@@ -78,9 +80,9 @@ async fn a_fleet_table_is_the_union_of_its_merchants() -> Result<()> {
         for (number, name) in (1..).zip(MERCHANTS.into_iter().chain(["other"])) {
             wire.run(&format!("CREATE SCHEMA {name}")).await?;
             wire.run(&format!(
-                "CREATE TABLE {name}.invoices (id int PRIMARY KEY, cents bigint, currency char(3), rate numeric, due date, paid bool, note varchar(9));
+                "CREATE TABLE {name}.invoices (id int PRIMARY KEY, cents bigint, currency char(3), rate numeric, due date, paid bool, note varchar(9), code text COLLATE \"C\");
                  INSERT INTO {name}.invoices SELECT n, n * n * {number} + {number}, (ARRAY['EUR', 'USD'])[1 + n % 2], round(n % 2, n % 3),
-                   date '2026-01-20' + n * {number}, n % 3 = 0, nullif(chr(97 + n % 4), 'c') FROM generate_series(1, 10) n WHERE {number} <> 4"
+                   date '2026-01-20' + n * {number}, n % 3 = 0, nullif(chr(97 + n % 4), 'c'), 'é' || n % 2 FROM generate_series(1, 10) n WHERE {number} <> 4"
             ))
             .await?;
         }
@@ -126,6 +128,8 @@ async fn no_merchant_is_left_out_silently_and_nothing_is_written() -> Result<()>
             "",
         ),
         ("SELECT sum(a) FROM bi.narrow", "42804"),
+        ("SELECT s FROM bi.t GROUP BY a", REFUSED),
+        ("SELECT t.s FROM bi.t t JOIN m1.t own USING (a) WHERE a = $1 GROUP BY a \\bind 1", REFUSED),
         (
             "CREATE FOREIGN TABLE bi.lax (new bool) SERVER fleet OPTIONS (databases '*', table_name 't', missing 'null')",
             "",
@@ -164,6 +168,36 @@ async fn no_merchant_is_left_out_silently_and_nothing_is_written() -> Result<()>
     check(&mut pool, &steps).await?;
     let failed = pool.send(&Request::parse("TABLE bi.narrow")).await?;
     assert!(failed.message.starts_with("in database \"m2\": "), "{}", failed.message);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_column_is_read_as_its_fleet_table_declares_it_if_nothing_is_lost() -> Result<()> {
+    let servers = Servers::start().await?;
+    let mut pool = servers.pool(0).await?.ours;
+    pool.run("CREATE SCHEMA m1; CREATE SCHEMA bi; SET search_path = bi; CREATE EXTENSION citext").await?;
+    pool.run("CREATE TABLE m1.t (s varchar(4), n numeric(4, 2), i int2, c text COLLATE \"C\", d text)")
+        .await?;
+    pool.run("INSERT INTO m1.t VALUES ('four', 99.99, 32767, 'é', 'é')").await?;
+    for (column, query, expected) in [
+        ("s varchar(5)", "s FROM t", "four"),
+        ("s varchar(3)", "s FROM t", "42804"),
+        ("n numeric(9, 2)", "sum(n) FROM t", "99.99"),
+        ("n numeric(5, 3)", "n FROM t", "99.990"),
+        ("n numeric(4, 3)", "n FROM t", "42804"),
+        ("n numeric(9, 1)", "n FROM t", "42804"),
+        ("i numeric(6, 1)", "i FROM t", "32767.0"),
+        ("i numeric(5, 1)", "i FROM t", "42804"),
+        ("absent citext", "count(*) FROM t WHERE absent IS NULL", "1"),
+        ("c text", "ascii(upper(c)) FROM t WHERE upper(c) = 'É'", "201"),
+        ("d text COLLATE \"C\"", "ascii(upper(d)) FROM t WHERE upper(d) = 'é'", "233"),
+    ] {
+        pool.run(&format!(
+            "CREATE FOREIGN TABLE t ({column}) SERVER fleet OPTIONS (databases 'm1', missing 'null')"
+        ))
+        .await?;
+        check(&mut pool, &[(&format!("SELECT {query}"), expected), ("DROP FOREIGN TABLE t", "")]).await?;
+    }
     Ok(())
 }
 

@@ -142,10 +142,6 @@ async fn round(mut pair: Pair, seed: u64, layout: Layout) -> Result<Vec<(String,
                     pair.roll_back().await?;
                     break;
                 }
-                // A fleet table has no primary key that GROUP BY could go by.
-                Verdict::Different { ours, .. } if layout == Layout::Fleet && ours.state == "42803" => {
-                    outcomes.push(("refused: a column that is not grouped".into(), request.sql.clone()))
-                }
                 Verdict::Different { ours, real } => {
                     let kind = kind_of_difference(seed, request, &ours, &real);
                     outcomes.push((kind, format!("round {seed}: {}", report(request, &ours, &real))));

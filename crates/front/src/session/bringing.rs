@@ -9,6 +9,7 @@ use std::{pin::pin, sync::Arc};
 
 use bytes::Bytes;
 use futures::FutureExt;
+use host::Instant;
 use sql::{
     Column, Description, Format, Formats, Leads, Naming, PUBLIC, Piece, Statement,
     across::{Excerpt, Header, LookUp, MAX_BROUGHT_BYTES, Part, Place, Split, Spread},
@@ -18,7 +19,7 @@ use sql::{
 use values::{Phase, Result, SqlError, fail};
 
 use super::{Session, TEXT, copies::Copies, pending::Reply};
-use crate::{Backend, Routed, Transaction, guesses::Asked, settings::Settings};
+use crate::{Backend, Routed, Transaction, guesses::Asked, limits::Limit, settings::Settings};
 
 /// What the look-ups have shown.
 struct Found {
@@ -269,7 +270,7 @@ impl<B: Backend> Session<'_, B> {
             return Ok((database.clone(), self.describe_statement(database, statement).await?));
         };
         let (home, rest) = (self.route_rest(&split.rest)?, self.as_rest(&split, statement, &[]));
-        let described = self.describe_statement(home.clone(), rest).await?;
+        let described = self.describe_statement(home.clone(), rest).await.map_err(|it| split.explain(it))?;
         Ok((
             home,
             Description { may_be_outdated: described.may_be_outdated || self.block.is_begun(), ..described },
@@ -288,6 +289,8 @@ impl<B: Backend> Session<'_, B> {
         if self.pending.changes_schema || self.pending.may_call_stored_code() {
             self.run_pending_in_passing().await?;
         }
+        // Any earlier statements run with the first part, on time of their own.
+        let since = self.pending.is_empty().then(|| self.front.host.now());
         let mut found = self.find_tables(query, &statement, true).await?;
         if self.as_of().is_none() && matches!(&found.split, Some(Ok(split)) if split.reads_fleet()) {
             self.fix_moment_for_fleet().await?;
@@ -328,7 +331,7 @@ impl<B: Backend> Session<'_, B> {
         if has_steps && self.as_of().is_none() {
             self.block.interactive.get_or_insert_with(|| self.backend.begin()).expect_to_read(&read);
         }
-        let ran = self.run_parts(&split.parts, &statement, &mut brought).await;
+        let ran = self.run_parts(&split.parts, &statement, &mut brought, since).await;
         if ran.is_err() {
             copied.iter().try_for_each(|check| self.defer(check.clone(), Reply::Silent))?;
         }
@@ -365,7 +368,7 @@ impl<B: Backend> Session<'_, B> {
             return Ok((split, Vec::new()));
         }
         let (split, mut brought) = (self.reduce(split, statement).await?, Vec::new());
-        let mut room = MAX_BROUGHT_BYTES;
+        let (mut room, since) = (MAX_BROUGHT_BYTES, self.front.host.now());
         for part in &split.parts {
             let database = part.fleet.is_none().then(|| self.route_to_one(&part.rows.query)).transpose()?;
             let mut rows = None;
@@ -377,6 +380,7 @@ impl<B: Backend> Session<'_, B> {
                     break;
                 };
                 (room, rows) = (room.saturating_sub(copied.len()), Some(copied));
+                self.check_time_of_parts(&part.rows, since)?;
             }
             brought.push(rows);
         }
@@ -404,10 +408,11 @@ impl<B: Backend> Session<'_, B> {
         let described = match home {
             Some(home) => {
                 let routed = self.routed(home, rest).await?;
-                self.describe_soon(routed, true).await?
+                self.describe_soon(routed, true).await
             }
-            None => self.describe_statement(None, rest).await?,
+            None => self.describe_statement(None, rest).await,
         };
+        let described = described.map_err(|it| split.explain(it))?;
         statement.expected_parameters = Some(described.parameters.into());
         let columns = described.columns.filter(|_| !statement.may_write());
         statement.expected_columns =
@@ -417,8 +422,8 @@ impl<B: Backend> Session<'_, B> {
 
     /// Has the parts work out what they can.
     async fn reduce(&mut self, split: Split, statement: &mut Statement) -> Result<Split> {
-        let lacks_types = split.lacks_types(statement);
-        if lacks_types {
+        let tries_first = split.lacks_types(statement) || split.groups_fleet();
+        if tries_first {
             self.try_out(&split, statement).await?;
         }
         if !split.may_reduce() {
@@ -426,7 +431,7 @@ impl<B: Backend> Session<'_, B> {
         }
         let (plain, whole) = (split.clone(), statement.clone());
         let Some(reduced) = self.work_out(move || plain.reduced(&whole)).await? else { return Ok(split) };
-        if !lacks_types {
+        if !tries_first {
             self.try_out(&split, statement).await?;
         }
         // The rest may no longer say what they are.
@@ -442,18 +447,29 @@ impl<B: Backend> Session<'_, B> {
         parts: &[Part],
         whole: &Statement,
         brought: &mut [Option<Bytes>],
+        mut since: Option<Instant>,
     ) -> Result<()> {
         let mut room = MAX_BROUGHT_BYTES;
         for (Part { rows, fleet, .. }, brought) in parts.iter().zip(brought) {
-            let rows = match (brought.take(), fleet) {
+            let part_rows = match (brought.take(), fleet) {
                 (Some(rows), _) => rows,
                 (None, Some(fleet)) => self.gather((rows, fleet), whole, room).boxed().await?,
                 (None, None) => self.run_part(rows, whole, room).await?,
             };
-            room = room.checked_sub(rows.len()).ok_or_else(sql::across::brings_too_much)?;
-            *brought = Some(rows);
+            room = room.checked_sub(part_rows.len()).ok_or_else(sql::across::brings_too_much)?;
+            *brought = Some(part_rows);
+            self.check_time_of_parts(rows, *since.get_or_insert(self.front.host.now()))?;
         }
         self.make_room(MAX_BROUGHT_BYTES - room).await
+    }
+
+    /// Each part is given a whole timeout, but together they are one statement of the client's.
+    fn check_time_of_parts(&self, latest: &Excerpt, since: Instant) -> Result<()> {
+        let own = self.timeout(Limit::StatementTimeout, self.first_database(&latest.query));
+        match [own, self.time_limit()].into_iter().flatten().min() {
+            Some(limit) if self.front.host.now() - since > limit => Err(sql::timed_out()),
+            _ => Ok(()),
+        }
     }
 
     async fn routed_part(&mut self, part: &Excerpt, whole: &Statement, room: usize) -> Result<Routed> {

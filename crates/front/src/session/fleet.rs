@@ -36,7 +36,28 @@ fn reads_only_tables(query: &Query) -> bool {
             }
 }
 
+fn too_late() -> SqlError {
+    let hint = "Read it first, or in a transaction of its own.";
+    SqlError::unsupported("reading a fleet table after another table has been used", hint)
+}
+
 impl<B: Backend> Session<'_, B> {
+    /// For an error that the session has not got over. An owner asks for a look-up if it meets a fleet table, if a look-up is out of
+    /// date, or if the search path goes on. In the first case, another try of a transaction that had begun could only be refused.
+    pub(super) fn explain_late_fleet(&self, error: SqlError) -> SqlError {
+        let settings = &self.settings.current;
+        let is_late = self.block.queries > 1 && self.as_of().is_none();
+        let goes_on = !settings.sees_schemas && settings.places().nth(1).is_some();
+        match error.question() {
+            Some(it)
+                if it.wants == Wants::LOOK_UP && is_late && !goes_on && !sql::across::is_of_look_up(it) =>
+            {
+                too_late()
+            }
+            _ => error,
+        }
+    }
+
     pub(super) fn check_may_read_fleet(&self) -> Result<()> {
         if !self.access.privileges_on_all().contains(Privileges::SELECT) {
             let hint = "It takes SELECT on all databases.";
@@ -51,11 +72,7 @@ impl<B: Backend> Session<'_, B> {
 
     pub(super) async fn fix_moment_for_fleet(&mut self) -> Result<()> {
         if self.block.interactive.is_some() || !self.pending.is_empty() {
-            let hint = "Read it first, or in a transaction of its own.";
-            return Err(SqlError::unsupported(
-                "reading a fleet table after another table has been used",
-                hint,
-            ));
+            return Err(too_late());
         }
         self.share_the_present().await
     }

@@ -600,6 +600,7 @@ impl<'a, B: Backend> Session<'a, B> {
         if self.run_again(&error) {
             return;
         }
+        error = self.explain_late_fleet(error);
         if let Some(prepared) = left_untyped {
             self.type_after_failure(prepared).await;
         }

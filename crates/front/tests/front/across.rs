@@ -144,6 +144,30 @@ async fn a_longer_search_path_costs_nothing_while_the_first_entry_has_the_tables
 }
 
 #[tokio::test]
+async fn one_merchant_does_not_bring_back_anothers_wrong_guess() {
+    let (server, moved) = platform().await;
+    let other = log_in(&server, "postgres", "secret", "postgres").await.unwrap();
+    let set_up = "CREATE TABLE rates AS SELECT 2 AS a; CREATE TABLE plans AS SELECT 5 AS a; \
+                  CREATE TABLE theirs.rates (a int); CREATE TABLE theirs.plans (a int); SET search_path = theirs, public";
+    check(&other, &[(set_up, "")]).await;
+    let reads = [("TABLE rates", "2"), ("TABLE plans", "5")];
+    check(&moved, &[("SET search_path = mine, public", ""), reads[0], reads[1]]).await;
+    for _ in 0..100 {
+        check(&other, &reads.map(|(query, _)| (query, ""))).await;
+    }
+    check(&moved, &[("BEGIN; SELECT count(*) FROM t", "0"), reads[0], reads[1], ("COMMIT", "")]).await;
+}
+
+#[tokio::test]
+async fn the_parts_of_a_statement_share_its_timeout() {
+    let (_server, pool) = platform().await;
+    let set_up = "INSERT INTO theirs.t SELECT generate_series(1, 200); SET statement_timeout = '500ms'";
+    // One takes a small share of that, and all take many times as long.
+    let part = " UNION ALL SELECT a FROM theirs.t WHERE md5(repeat(a::text, 10000)) = ''";
+    check(&pool, &[(set_up, ""), (&format!("TABLE mine.t {}", part.repeat(500)), "57014")]).await;
+}
+
+#[tokio::test]
 async fn a_portal_keeps_the_databases_and_the_moment_of_its_bind_or_is_refused() {
     let (_server, mut wire) = Server::with_table().await;
     wire.send("Q CREATE DATABASE m2; CREATE TABLE m2.t (a int)").await;

@@ -9,7 +9,7 @@ use sqlparser::ast::{
     Statement, TableFactor, TableWithJoins,
 };
 use syntax::{
-    clauses::{Call, Change, Form, Named},
+    clauses::{Call, Change, Form, Named, Select},
     named,
     walk::{Met, Walk},
 };
@@ -32,6 +32,8 @@ pub struct Reading {
     pub is_only: bool,
     /// It is under a bare `*`, or in a NATURAL join.
     pub is_whole: bool,
+    /// Its SELECT has a GROUP BY.
+    pub is_grouped: bool,
     /// The names in the USING of its joins.
     pub merged: Vec<String>,
     /// Their columns have no qualifiers.
@@ -383,7 +385,15 @@ impl Pusher<'_> {
     fn body(&mut self, body: &SetExpr) {
         match body {
             SetExpr::Select(select) => {
-                self.list(&select.projection, select.from.iter(), select.selection.as_ref())
+                self.list(&select.projection, select.from.iter(), select.selection.as_ref());
+                let is_grouped = Select::of(select).is_ok_and(|it| !it.group_by.is_empty());
+                for table in Scope::of(&select.from).entries.iter().filter_map(|entry| entry.0) {
+                    self.readings
+                        .get_mut(table)
+                        .into_iter()
+                        .flatten()
+                        .for_each(|it| it.is_grouped = is_grouped);
+                }
             }
             SetExpr::SetOperation { left, right, .. } => {
                 [left, right].into_iter().for_each(|arm| self.body(arm))

@@ -64,8 +64,19 @@ pub(crate) fn is_misplaced(error: &SqlError) -> bool {
 /// Whether a column of the first type can be read as one of the second, whatever it holds.
 fn widens(own: &Attribute, wanted: &Attribute) -> bool {
     use Type::*;
+    let whole_digits = |it: &Attribute| Typmod(it.modifier).precision() - Typmod(it.modifier).scale();
     match (own.ty(), wanted.ty()) {
-        _ if wanted.modifier != -1 => (own.ty(), own.modifier) == (wanted.ty(), wanted.modifier),
+        (Int2 | Int4 | Int8, Numeric) if wanted.modifier != -1 => {
+            whole_digits(wanted) >= [5, 10, 19][own.ty().length().ilog2() as usize - 1]
+                && Typmod(wanted.modifier).scale() >= 0
+        }
+        (Numeric, Numeric) if own.modifier != -1 && wanted.modifier != -1 => {
+            whole_digits(wanted) >= whole_digits(own)
+                && Typmod(wanted.modifier).scale() >= Typmod(own.modifier).scale()
+        }
+        (ty, _) if wanted.modifier != -1 => {
+            ty == wanted.ty() && Typmod(wanted.modifier).admits(Typmod(own.modifier), ty)
+        }
         (Int2, Int4) | (Int2 | Int4, Int8) | (Int2 | Int4 | Int8, Numeric) => true,
         (Varchar, Text) | (Text, Varchar) => true,
         (own, wanted) => own == wanted,
@@ -73,6 +84,14 @@ fn widens(own: &Attribute, wanted: &Attribute) -> bool {
 }
 
 impl Attribute {
+    /// An owner of an earlier format refuses it.
+    fn collate_clause(&self) -> String {
+        self.collation
+            .as_ref()
+            .filter(|_| pages::active_format() >= 15)
+            .map_or(String::new(), |name| format!(" COLLATE {}", quote(name)))
+    }
+
     pub(crate) fn type_name(&self) -> String {
         match self.ty() {
             // Without a length, these are not what their names in SQL stand for.
@@ -108,6 +127,10 @@ impl Fleet {
             let own = table.and_then(|table| table.live_columns().find(|it| it.1.name == wanted.name));
             Ok(match own.map(|(_, column)| (Attribute::of(column), column.domain)) {
                 _ if wanted.name == DATABASE => format!("$2::{ty} AS {name}"),
+                // This database may lack the extension too.
+                None if self.excuses_absence && wanted.ty() == Type::Citext => {
+                    format!("NULL::text AS {name}")
+                }
                 None if self.excuses_absence => format!("NULL::{ty} AS {name}"),
                 None => fail!(
                     UNDEFINED_COLUMN,
@@ -137,7 +160,9 @@ impl Header {
     /// For IMPORT FOREIGN SCHEMA. `options` are as they are written.
     pub fn definition(&self, schema: &str, options: &str) -> String {
         let own = self.columns.iter().filter(|it| it.name != DATABASE);
-        let columns = String::from_iter(own.map(|it| format!(", {} {}", quote(&it.name), it.type_name())));
+        let columns = String::from_iter(
+            own.map(|it| format!(", {} {}{}", quote(&it.name), it.type_name(), it.collate_clause())),
+        );
         let (schema, name) = (quote(schema), quote(&self.name));
         format!(
             "CREATE FOREIGN TABLE {schema}.{name} ({DATABASE} name{columns}) SERVER {SERVER} OPTIONS ({options})"

@@ -134,6 +134,11 @@ impl Statement {
     }
 }
 
+/// Whether it says that a look-up's answer no longer holds.
+pub fn is_of_look_up(question: &values::Question) -> bool {
+    question.template == crate::asking::hash(TEMPLATE)
+}
+
 fn find(statement: &Statement, catalog: &Catalog, path: &[Id]) -> Vec<Option<Header>> {
     let text = |argument: Argument| argument.bytes.map(|bytes| String::from_utf8_lossy(bytes).into_owned());
     let parts = Vec::from_iter(statement.arguments.iter().map(text));

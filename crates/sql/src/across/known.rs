@@ -21,6 +21,7 @@ pub(super) struct Parts {
     pub parts: Vec<Part>,
     /// False if it is certain that none can be [reduced](super::reduce).
     pub may_reduce: bool,
+    pub groups_fleet: bool,
 }
 
 /// A key has all that its parts depend on. That leaves out the home's name, so merchants with the same tables share an entry.

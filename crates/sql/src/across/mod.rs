@@ -43,7 +43,7 @@ mod tables;
 mod visible;
 
 pub use fleet::Gather;
-pub use header::{Attribute, Header};
+pub use header::{Attribute, Header, is_of_look_up};
 pub use keys::{KeyWork, MissingKeys, Referenced, keys_may_cross, was_not_fetched};
 pub use known::KnownParts;
 pub use neighbours::{Kind, Listing, Neighbours};

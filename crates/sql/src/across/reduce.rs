@@ -183,7 +183,7 @@ impl Sole<'_> {
         let clauses = Clauses::of(query).ok().filter(|it| it.locks.is_empty())?;
         let SetExpr::Select(written) = clauses.body else { return None };
         let select = Select::of(written).ok().filter(|it| it.distinct_on.is_empty())?;
-        let is_odd = |it: &Attribute| it.collation.is_some() || it.ty().is_of_extension();
+        let is_odd = |it: &Attribute| it.ty().is_of_extension();
         let is_tested = |condition: &Expr| self.columns_in(condition).is_some_and(|it| !it.is_empty());
         let filters = select.filter.into_iter().flat_map(bind::conjuncts);
         if self.draft.header.columns.iter().any(is_odd)
@@ -251,6 +251,12 @@ impl Sole<'_> {
             Form::List([ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Wildcard)]) => "*".into(),
             _ => self.local(<[_; 1]>::try_from(call.arguments().ok()?).ok()?[0])?,
         };
+        // A partial aggregate's column has no collation.
+        let is_collated =
+            |it: &&Expr| self.columns_in(*it).is_none_or(|all| all.iter().any(|it| it.collation.is_some()));
+        if ["min", "max"].contains(&&*call.name) && call.arguments().ok()?.iter().any(is_collated) {
+            return None;
+        }
         let filter = call
             .filter
             .map_or(Some(String::new()), |it| Some(format!(" FILTER (WHERE {})", self.local(it)?)))?;

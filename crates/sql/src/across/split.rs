@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use syntax::lexer::{Lexer, Token};
-use values::{Result, SqlError, fail, quote_identifier as quote};
+use values::{Phase, Result, SqlError, fail, quote_identifier as quote};
 
 use super::{
     BROUGHT,
@@ -137,6 +137,23 @@ impl Split {
     pub fn lacks_types(&self, statement: &Statement) -> bool {
         !self.parts.is_empty()
             && statement.typed_arguments().any(|it| it.oid == 0 && it.source != Source::Literal)
+    }
+
+    /// Whether it groups a fleet table's rows. It must then be tried out, so that its mistakes can be [explained](Self::explain).
+    pub fn groups_fleet(&self) -> bool {
+        self.found.groups_fleet
+    }
+
+    /// For a mistake in the rest. On the merchants' own tables, their primary key might have stood for the other columns.
+    pub fn explain(&self, error: SqlError) -> SqlError {
+        match error.message.split_once(" must appear in the GROUP BY").filter(|_| self.groups_fleet()) {
+            Some((column, _)) => SqlError::unsupported(
+                format_args!("leaving {column} out of a fleet table's GROUP BY"),
+                "A fleet table has no primary key, since several merchants may have the same. Group by that column too.",
+            )
+            .in_phase(Phase::Parse),
+            None => error,
+        }
     }
 
     /// The database of each part, until it is reduced.
@@ -442,6 +459,9 @@ impl Spread {
         let parts = drafts.iter().map(|draft| draft.part(None)).collect::<Result<_>>()?;
         let may_reduce =
             reduce::may_apply(&statement, |number| labels.get(number).is_some_and(Option::is_some));
-        Ok(Parts { drafts, parts, may_reduce })
+        let mut tables = found.iter().zip(&readings);
+        let groups_fleet =
+            tables.any(|(it, reading)| it.3.fleet.is_some() && reading.iter().any(|it| it.is_grouped));
+        Ok(Parts { drafts, parts, may_reduce, groups_fleet })
     }
 }

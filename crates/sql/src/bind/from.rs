@@ -408,7 +408,12 @@ impl Binder<'_> {
         if let Some((header, handles, fields)) = self.brought(written)? {
             if let Some(fleet) = &header.fleet {
                 let query = syntax::query(&fleet.query(&header.columns, self.catalog)?)?;
-                return Ok((self.subquery_source(&query, Namespace::default(), joining)?, None));
+                let mut source = self.subquery_source(&query, Namespace::default(), joining)?;
+                // A condition must mean here what it does in the rest, whatever this database's own collation.
+                for (own, declared) in source.fields.iter_mut().zip(&fields) {
+                    own.value.collation = declared.value.collation;
+                }
+                return Ok((source, None));
             }
             if !joining.locks.is_empty() {
                 let hint =

@@ -2,7 +2,11 @@
 
 use values::{Result, SqlError, SqlState, Type, fail};
 
-use super::{Definer, table::check_column_type, tree::NewFleet};
+use super::{
+    Definer,
+    table::{check_column_type, collation},
+    tree::NewFleet,
+};
 use crate::{
     across::{Attribute, fleet::DATABASE},
     catalog::{Column, View},
@@ -44,12 +48,13 @@ impl Definer<'_> {
         let (schema, mut parameters, mut columns) =
             (self.home(name)?, checked(options)?, Vec::<Column>::new());
         let Some(name) = self.claim(schema, &name.name, *if_not_exists)? else { return Ok(()) };
-        for (name, data_type) in definitions {
+        for (name, data_type, written) in definitions {
             if columns.iter().any(|column| column.name == *name) {
                 fail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
             }
             let column = columns.push_mut(self.data_type(data_type)?.column(name));
             check_column_type(column)?;
+            column.collation = collation(written.as_ref(), column.ty)?;
             if Attribute::of(column).oid.is_none() || column.domain.is_some() {
                 let what = format!("the type of the column \"{name}\" in a fleet table");
                 return Err(SqlError::unsupported(

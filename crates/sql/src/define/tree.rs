@@ -211,7 +211,8 @@ impl Like {
 pub struct NewFleet {
     pub name: Name,
     pub if_not_exists: bool,
-    pub columns: Vec<(String, DataType)>,
+    /// Each with its collation.
+    pub columns: Vec<(String, DataType, Option<ast::ObjectName>)>,
     pub options: Vec<(String, String)>,
 }
 

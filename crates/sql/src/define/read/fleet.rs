@@ -14,7 +14,7 @@ impl Reader<'_, '_> {
         self.refuse_any("CREATE FOREIGN TABLE ...", "partition of, ( )")?;
         let column = |reader: &mut Self| {
             reader.refuse_any("in a fleet table,", "constraint, check, like")?;
-            let column = (reader.name()?, reader.data_type()?);
+            let column = (reader.name()?, reader.data_type()?, reader.after("collate", Self::dotted_name)?);
             reader.eat("null");
             reader.refuse_any(
                 "in a fleet table,",
