@@ -29,8 +29,12 @@ It reads the library's options for proxies, certificates, timeouts and the user 
 - Demand that the ETag be the body's MD5. It is not under KMS, and it would cost a second hash of every upload.
 - Demand the checksum's echo once a bucket has given one. Servers of mixed versions behind one name would then lock a node out.
 
+- Refuse `text/html` on an upload's empty answer. We did at first, and an independent test, run by a model, found that Google's service sends that.
+
+That test also found that the first fix broke every cluster on MinIO. The library's `is_empty` on a request's body is inverted, so empty uploads were refused, and an empty page was taken for any other. Our local bucket's ETags are not MD5, and hid it.
+
 So a proxy that copies S3's answer exactly, or that sends some requests to another bucket, still cannot be found out.
 
 ## Tests
 
-`crates/lab/tests/impostors.rs` gives eight kinds of request each of 270 answers: 18 statuses, three kinds of header and five bodies. None may be believed, and the redirections' target must get no request. Its second test sees each request sent again.
+`crates/lab/tests/impostors.rs` gives seven kinds of request each of 270 answers: 18 statuses, three kinds of header and five bodies. None may be believed, and the redirections' target must get no request. Its second test sees each request sent again.

@@ -15,6 +15,9 @@ Each loop takes an idempotency key, and with one retries 40003 and lost connecti
 
 Django's loop rolls back by itself, so that it sees the ROLLBACK's 40001. The page no longer recommends provisional answers for the other frameworks, but for SQLAlchemy.
 
+An independent test of that fix, run by a model, broke it in two ways. A COMMIT with 40003 runs the *rollback* hooks of Rails and SQLAlchemy, and a hook's 40001 then hid the doubt: 11 calls of 1,539 paid twice. The loops now look through all of an error's causes.
+And work that caught a 40001 was rolled back in silence, and reported as paid. Each loop now ends the work with `SELECT 1`, which fails in such a transaction, and waits for no bucket.
+
 ## Tests
 
 `crates/bucketbound/tests/clients/loops.rs` pastes each block of the page into a program. Four of those pay from one row, with a hook that always gets 40001, while the owner and then their own node are killed. Django and SQLAlchemy run in `./test`, on psycopg 3 and psycopg2. Rails, Prisma and Hibernate run in `./test applications`.

@@ -10,7 +10,6 @@ use std::sync::{
 };
 
 use bucket::{Bucket, Created, Store};
-use bytes::Bytes;
 use host::Host;
 use http_body_util::Full;
 use hyper::Response;
@@ -28,6 +27,8 @@ const BODIES: [&str; 5] = [
     "<html><ul><li>Code: NoSuchKey</li></ul><Code>NoSuchKey</Code></html>",
     r#"{"Code": "NoSuchKey"}"#,
 ];
+
+const MD5_OF_NOTHING: &str = "\"d41d8cd98f00b204e9800998ecf8427e\"";
 
 #[derive(Clone, Copy, Debug)]
 enum Author {
@@ -59,7 +60,10 @@ impl Impostor {
             Author::Proxy => head,
             Author::File => head.header("etag", "\"659200a0-14\"").header("content-type", "text/plain"),
             Author::Site => head
-                .header("etag", "\"0123456789abcdef0123456789abcdef\"")
+                .header(
+                    "etag",
+                    if body.is_empty() { MD5_OF_NOTHING } else { "\"0123456789abcdef0123456789abcdef\"" },
+                )
                 .header("x-amz-request-id", "1")
                 .header("content-type", "text/html"),
         };
@@ -108,7 +112,6 @@ async fn every_request_fails_if_another_answers_for_the_bucket() {
             ("get a range", store.get("key", Some(0..1000)).await.is_ok()),
             ("get nothing", store.get("key", Some(0..0)).await.is_ok()),
             ("put", store.put("key", "body".into()).await.is_ok()),
-            ("put nothing", store.put("key", Bytes::new()).await.is_ok()),
             ("create", store.create("key", "body".into()).await.is_ok()),
             ("list", store.list("", None, 10).await.is_ok()),
             ("delete", store.delete(vec!["key".into()]).await.is_ok()),
@@ -118,6 +121,19 @@ async fn every_request_fails_if_another_answers_for_the_bucket() {
     }
     assert!(believed.is_empty(), "{} were believed, first {:?}", believed.len(), believed[0]);
     assert_eq!(scene.followed.load(SeqCst), 0);
+}
+
+/// The ETag is S3's, and the type is that of Google's service.
+#[tokio::test]
+async fn an_empty_object_is_stored_by_an_answer_that_looks_like_an_empty_page() {
+    let url = serve(async |_| {
+        let mut stored = proxy::answer(200, "");
+        stored.headers_mut().insert("content-type", "text/html; charset=UTF-8".parse().unwrap());
+        stored.headers_mut().insert("etag", MD5_OF_NOTHING.parse().unwrap());
+        stored
+    });
+    let store = S3Store::with_variables("s3://test/prefix", variables(&url.await, "client")).unwrap();
+    store.put("key", "".into()).await.unwrap();
 }
 
 #[tokio::test]

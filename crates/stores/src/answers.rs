@@ -44,7 +44,8 @@ impl Asked {
         let is_listing = request.uri().query().is_some_and(|it| it.split('&').any(|it| it == "list-type=2"));
         match request.method().as_str() {
             "GET" if is_listing => Self::Listing,
-            "PUT" => Self::Upload { is_empty: request.body().is_empty() },
+            // The library's `is_empty` says the opposite.
+            "PUT" => Self::Upload { is_empty: request.body().content_length() == 0 },
             "POST" => Self::Deletion,
             "DELETE" => Self::Removal,
             _ => Self::Download,
@@ -59,7 +60,7 @@ pub async fn check(asked: Asked, response: HttpResponse) -> Result<HttpResponse,
         return Ok(redirected(response));
     }
     // An object may hold anything, and may be large.
-    if asked == Asked::Download && matches!(status, 200 | 206) && describes_an_object(response.headers()) {
+    if asked == Asked::Download && matches!(status, 200 | 206) && says_found(response.headers()) {
         return Ok(response);
     }
     let (mut head, body) = response.into_parts();
@@ -101,13 +102,18 @@ fn failure(status: u16, body: Bytes) -> (u16, Bytes) {
     }
 }
 
-/// Buckets give a digest for an ETag, or else name the request. A web server's ETag is a file's time and size. We store no web page.
+/// Buckets give a digest for an ETag, or else name the request. A web server's ETag is a file's time and size.
 fn describes_an_object(headers: &HeaderMap) -> bool {
     let has_digest =
         header(headers, "etag").split(|it: char| !it.is_ascii_hexdigit()).any(|it| it.len() >= 32);
     let is_named =
         ["x-amz-request-id", "x-guploader-uploadid"].iter().any(|name| headers.contains_key(*name));
-    (has_digest || is_named) && !header(headers, "content-type").starts_with("text/html")
+    has_digest || is_named
+}
+
+/// We store no web page.
+fn says_found(headers: &HeaderMap) -> bool {
+    describes_an_object(headers) && !header(headers, "content-type").starts_with("text/html")
 }
 
 /// A proxy that serves an empty page from another bucket gives the digest of nothing.

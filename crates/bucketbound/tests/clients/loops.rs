@@ -1,7 +1,7 @@
 //! The retry loops of docs/frameworks.md, as a user pastes them, with hooks that fail, contention and killed nodes.
 //!
 //! A program in `loops/` reads a line for each payment of one cent: an invoice, and `key` if that is to be its idempotency key.
-//! It answers `paid`, `repeated`, `short` if it finds no money, or `failed` and a SQLSTATE.
+//! The work for the invoice `careless` catches an error. It answers `paid`, `repeated`, `short` if it finds no money, or `failed` and a SQLSTATE.
 
 use std::{
     cell::Cell,
@@ -115,6 +115,8 @@ async fn each_call_pays_at_most_once(framework: &Framework) {
     let (paid, is_over) = ([0; 4].map(Cell::new), Cell::new(false));
     let keep_paying = async |number: usize| {
         let (mut payer, has_key, mut expected) = (shop.payer(framework, "proven"), number < 2, Vec::new());
+        let outcome = payer.pay("careless").await;
+        assert!(outcome.starts_with("failed"), "a transaction that had failed was {outcome}");
         while !is_over.get() {
             let (invoice, began) = (format!("{number}-{}", expected.len()), Instant::now());
             let line = if has_key { format!("{invoice} key") } else { invoice.clone() };

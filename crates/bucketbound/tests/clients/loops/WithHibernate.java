@@ -23,6 +23,10 @@ public class WithHibernate {
                 session.getFactory().inTransaction(it -> it.createNativeMutationQuery(System.getenv("HOOK")).executeUpdate());
             }
         });
+        try {
+            if (invoice.equals("careless")) session.createNativeMutationQuery(System.getenv("HOOK")).executeUpdate();
+        } catch (RuntimeException ignored) {
+        }
         return "paid";
     }
 

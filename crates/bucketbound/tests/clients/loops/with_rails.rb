@@ -8,6 +8,7 @@ $stdout.sync = true
 class Charge < ActiveRecord::Base
   self.table_name = "charge"
   after_commit { self.class.connection.execute(ENV["HOOK"]) }
+  after_rollback { self.class.connection.execute(ENV["HOOK"]) unless invoice == "careless" }
 end
 
 STDIN.each_line do |line|
@@ -16,6 +17,7 @@ STDIN.each_line do |line|
     cents = Charge.connection.select_value("SELECT cents FROM account")
     Charge.transaction(requires_new: true) { Charge.connection.update("UPDATE account SET cents = #{cents - 1}") }
     Charge.create!(invoice: invoice)
+    (Charge.connection.execute(ENV["HOOK"]) rescue nil) if invoice == "careless"
     "paid"
   end
   puts outcome || "repeated"

@@ -1,5 +1,6 @@
 """Pays through the manual's loop for SQLAlchemy. Its argument names the driver. See ../loops.rs."""
 
+import contextlib
 import functools
 import os
 import sys
@@ -15,8 +16,9 @@ class Short(Exception):
 
 
 @event.listens_for(manual["Session"], "after_commit")
+@event.listens_for(manual["Session"], "after_rollback")
 def hook(session):
-    if not session.in_nested_transaction():
+    if not session.in_nested_transaction() and session.info.get("has_charged"):
         with session.bind.connect() as connection:
             connection.exec_driver_sql(os.environ["HOOK"])
 
@@ -27,6 +29,11 @@ def pay(invoice, session):
     with session.begin_nested():
         session.execute(text("UPDATE account SET cents = :cents"), {"cents": cents - 1})
     session.execute(text("INSERT INTO charge VALUES (:invoice)"), {"invoice": invoice})
+    if invoice == "careless":
+        with contextlib.suppress(exc.DBAPIError):
+            session.execute(text(os.environ["HOOK"]))
+    else:
+        session.info["has_charged"] = True
     return "paid"
 
 
