@@ -97,6 +97,15 @@ impl Entry {
         }
     }
 
+    /// The same, for one that may have to wait its turn in this queue.
+    fn joining(queue: &[Self], turns: &Turns, by: Claimant, wanted: &Wanted, step: usize) -> Self {
+        let is_open_change =
+            by.node.is_some() && wanted.mode.is_blind() && matches!(wanted.target, Target::Row(_));
+        let takes_turn = is_open_change
+            && (turns.are_taken_in(wanted.table) || queue.iter().any(|it| it.mode == Mode::BEFORE_DRAW));
+        Self { takes_turn, ..Self::new(by, wanted, step) }
+    }
+
     fn lingers(&self) -> bool {
         self.is_given_back && !self.skips
     }
@@ -252,11 +261,12 @@ impl RowLocks {
     }
 
     pub fn is_taken(&self, by: Claimant, wanted @ &Wanted { target, mode, .. }: &Wanted) -> bool {
-        self.state.lock().queues.get(&target).is_some_and(|queue| {
+        let State { queues, turns, .. } = &*self.state.lock();
+        queues.get(&target).is_some_and(|queue| {
             // A transaction that is about to end keeps nobody waiting, so it need not queue behind those who wait.
             let place = if by.node.is_some() { queue.len() } else { 0 };
-            !is_held(queue, by, mode)
-                && obstacles(queue, place, &Entry::new(by, wanted, LAST_STEP), target).next().is_some()
+            let entry = Entry::joining(queue, turns, by, wanted, LAST_STEP);
+            !is_held(queue, by, mode) && obstacles(queue, place, &entry, target).next().is_some()
         })
     }
 
@@ -362,10 +372,7 @@ impl Holder {
         } else if wanted.is_before_draw() {
             turns.note_draw(wanted.table);
         }
-        let is_open_change = by.node.is_some() && mode.is_blind() && matches!(target, Target::Row(_));
-        let takes_turn = is_open_change
-            && (turns.are_taken_in(wanted.table) || queue.iter().any(|it| it.mode == Mode::BEFORE_DRAW));
-        let entry = Entry { takes_turn, ..Entry::new(by, wanted, step) };
+        let entry = Entry::joining(queue, turns, by, wanted, step);
         let waiter = obstacles(queue, queue.len(), &entry, target).next().map(|_| Arc::new(Notify::new()));
         *waits += u64::from(waiter.is_some());
         queue.push(Entry { waiter: waiter.clone(), ..entry });

@@ -113,7 +113,11 @@ impl Mix {
             while cluster.world.now() < end {
                 let name = format!("{number}.{count}");
                 let all = self.payment(dice, number, &name);
-                let together = if self.ways[number] == Way::Open { dice.pick(&[1, 1, 2]) } else { all.len() };
+                let together = if self.ways[number] == Way::Open {
+                    dice.pick(&[1, 1, 2, all.len() - 1])
+                } else {
+                    all.len()
+                };
                 let style = dice.pick(&[Style::Text, Style::Pipeline]);
                 for some in all.chunks(together) {
                     let answers =
@@ -242,6 +246,28 @@ fn an_update_does_not_starve_among_those_who_draw() {
         };
         join_all((0..7).map(work)).await;
         assert!(done.get() >= 8, "{}", done.get());
+    });
+}
+
+/// Its run looks ahead for more values to reserve, and must stop at the row where it has to wait.
+#[test]
+fn a_step_that_draws_before_and_after_its_change_waits_its_turn() {
+    on_three_nodes(async |cluster| {
+        let (mut first, mut second) = open_books(cluster).await;
+        for sql in
+            [&format!("BEGIN; {}; {}", change(0, "1"), enter(0, "1")), "COMMIT", "BEGIN", &change(0, "2")]
+        {
+            assert_eq!(first.say(sql).await, "");
+        }
+        let draw = "INSERT INTO entries DEFAULT VALUES";
+        let steps = format!("BEGIN; {draw}; {draw}; {}; {}", change(0, "3"), enter(0, "3"));
+        let finish = async {
+            cluster.sleep(SECOND).await;
+            first.say(&format!("{}; COMMIT", enter(0, "2"))).await
+        };
+        assert_eq!(join!(second.say(&steps), finish), (String::new(), String::new()));
+        assert_eq!(second.say("COMMIT").await, "");
+        audit(&mut first, &[]).await;
     });
 }
 
@@ -403,7 +429,7 @@ fn an_id_that_a_setval_rests_on_is_not_replaced() {
 fn a_transaction_that_only_seemed_whole_locks_before_its_client_sees_an_id() {
     on_three_nodes(async |cluster| {
         let (mut first, mut second) = open_books(cluster).await;
-        let pay = |name| format!("{}; {} RETURNING id", change(0, name), enter(0, name));
+        let pay = |name| format!("{}; {}; SELECT max(id) FROM entries", change(0, name), enter(0, name));
         assert_eq!(
             first.say(&format!("BEGIN; {}; SAVEPOINT s; SELECT 1 / 0; COMMIT", pay("own"))).await,
             "22012"
