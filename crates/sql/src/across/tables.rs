@@ -10,7 +10,7 @@ use syntax::{
     lexer::{Kind, Token},
     named,
 };
-use values::Result;
+use values::{Phase, Result};
 
 use super::known::KnownParts;
 use crate::{
@@ -90,7 +90,7 @@ pub(super) fn mentions(text: &str, tokens: &[Token], known: &KnownParts) -> Resu
     let outline = Outline::of(text, tokens);
     let places = known.places_or(&outline.text, || {
         // A mistake is told in the client's own words.
-        outline.places().map_err(|error| parse::statement(text).err().unwrap_or(error))
+        outline.places().map_err(|error| parse::statement(text).err().unwrap_or(error).in_phase(Phase::Parse))
     })?;
     let mention = |&(number, role): &(usize, Role)| {
         let name = outline.names[number].1.clone();
