@@ -12,6 +12,26 @@ use crate::Cancel;
 /// a statement one step, and its client is not told that it ran for too long when it hardly ran at all.
 const STEP: Duration = Duration::from_secs(5);
 
+/// The time of several pieces of work that have one limit between them.
+pub struct Laps {
+    /// `None` if the first is not to count.
+    last: Option<Instant>,
+    spent: Duration,
+}
+
+impl Laps {
+    pub fn from(start: Option<Instant>) -> Self {
+        Self { last: start, spent: Duration::ZERO }
+    }
+
+    /// At the end of each. A jump of the clock looks like a long one, so none counts for more than a step, or a quarter of the limit.
+    pub fn exceed(&mut self, limit: Duration, now: Instant) -> bool {
+        let lap = self.last.replace(now).map_or(Duration::ZERO, |last| now - last);
+        self.spent += lap.min(STEP.max(limit / 4));
+        self.spent > limit
+    }
+}
+
 /// One timer for all of a connection's deadlines. A deadline later than the one that it is set for
 /// waits for that one to pass, so a busy connection sets it once in a few seconds, not once a transaction.
 pub struct Watch {

@@ -9,7 +9,6 @@ use std::{pin::pin, sync::Arc};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use host::Instant;
 use sql::{
     Column, Description, Format, Formats, Leads, Naming, PUBLIC, Piece, Statement,
     across::{Excerpt, Header, LookUp, MAX_BROUGHT_BYTES, Part, Place, Split, Spread},
@@ -19,7 +18,7 @@ use sql::{
 use values::{Phase, Result, SqlError, fail};
 
 use super::{Session, TEXT, copies::Copies, pending::Reply};
-use crate::{Backend, Routed, Transaction, guesses::Asked, limits::Limit, settings::Settings};
+use crate::{Backend, Routed, Transaction, guesses::Asked, limits::Limit, settings::Settings, watch::Laps};
 
 /// What the look-ups have shown.
 struct Found {
@@ -290,7 +289,7 @@ impl<B: Backend> Session<'_, B> {
             self.run_pending_in_passing().await?;
         }
         // Any earlier statements run with the first part, on time of their own.
-        let since = self.pending.is_empty().then(|| self.front.host.now());
+        let laps = Laps::from(self.pending.is_empty().then(|| self.front.host.now()));
         let mut found = self.find_tables(query, &statement, true).await?;
         if self.as_of().is_none() && matches!(&found.split, Some(Ok(split)) if split.reads_fleet()) {
             self.fix_moment_for_fleet().await?;
@@ -331,7 +330,7 @@ impl<B: Backend> Session<'_, B> {
         if has_steps && self.as_of().is_none() {
             self.block.interactive.get_or_insert_with(|| self.backend.begin()).expect_to_read(&read);
         }
-        let ran = self.run_parts(&split.parts, &statement, &mut brought, since).await;
+        let ran = self.run_parts(&split.parts, &statement, &mut brought, laps).await;
         if ran.is_err() {
             copied.iter().try_for_each(|check| self.defer(check.clone(), Reply::Silent))?;
         }
@@ -368,7 +367,7 @@ impl<B: Backend> Session<'_, B> {
             return Ok((split, Vec::new()));
         }
         let (split, mut brought) = (self.reduce(split, statement).await?, Vec::new());
-        let (mut room, since) = (MAX_BROUGHT_BYTES, self.front.host.now());
+        let (mut room, mut laps) = (MAX_BROUGHT_BYTES, Laps::from(Some(self.front.host.now())));
         for part in &split.parts {
             let database = part.fleet.is_none().then(|| self.route_to_one(&part.rows.query)).transpose()?;
             let mut rows = None;
@@ -380,7 +379,7 @@ impl<B: Backend> Session<'_, B> {
                     break;
                 };
                 (room, rows) = (room.saturating_sub(copied.len()), Some(copied));
-                self.check_time_of_parts(&part.rows, since)?;
+                self.check_time_of_parts(&part.rows, &mut laps)?;
             }
             brought.push(rows);
         }
@@ -447,7 +446,7 @@ impl<B: Backend> Session<'_, B> {
         parts: &[Part],
         whole: &Statement,
         brought: &mut [Option<Bytes>],
-        mut since: Option<Instant>,
+        mut laps: Laps,
     ) -> Result<()> {
         let mut room = MAX_BROUGHT_BYTES;
         for (Part { rows, fleet, .. }, brought) in parts.iter().zip(brought) {
@@ -458,16 +457,16 @@ impl<B: Backend> Session<'_, B> {
             };
             room = room.checked_sub(part_rows.len()).ok_or_else(sql::across::brings_too_much)?;
             *brought = Some(part_rows);
-            self.check_time_of_parts(rows, *since.get_or_insert(self.front.host.now()))?;
+            self.check_time_of_parts(rows, &mut laps)?;
         }
         self.make_room(MAX_BROUGHT_BYTES - room).await
     }
 
     /// Each part is given a whole timeout, but together they are one statement of the client's.
-    fn check_time_of_parts(&self, latest: &Excerpt, since: Instant) -> Result<()> {
+    fn check_time_of_parts(&self, latest: &Excerpt, laps: &mut Laps) -> Result<()> {
         let own = self.timeout(Limit::StatementTimeout, self.first_database(&latest.query));
         match [own, self.time_limit()].into_iter().flatten().min() {
-            Some(limit) if self.front.host.now() - since > limit => Err(sql::timed_out()),
+            Some(limit) if laps.exceed(limit, self.front.host.now()) => Err(sql::timed_out()),
             _ => Ok(()),
         }
     }
