@@ -1,4 +1,4 @@
-# Prometheus rules. None of these means that a commit is lost. They take each cluster to be a job of its own.
+# Prometheus rules. Only an old primary that is not fenced can lose a commit. They take each cluster to be a job of its own.
 # A counter with a label for its cause is absent until it first rises, so its appearance counts too.
 groups:
   - name: bucketbound
@@ -44,6 +44,20 @@ groups:
         annotations:
           summary: A standby is falling behind its primary.
           description: Its status says whether ship is late, or its own nodes.
+      - alert: BucketboundStandbyLacksDatabases
+        expr: max by (job) (bucketbound_standby_lacking_databases) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: A standby goes on without some databases, which a forced promotion would lose.
+          description: Its status names them, and the log of ship says why they cannot be sent again.
+      - alert: BucketboundOldPrimaryIsNotFenced
+        expr: max by (job) (bucketbound_old_primary_unfenced) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: This cluster was promoted by force, and its old primary may still take writes.
+          description: Keep clients away from the old one. Run promote --fence where both buckets can be reached.
       - alert: BucketboundBucketFails
         expr: rate(bucketbound_bucket_troubles_total{kind="failed"}[5m]) > 1
         for: 5m

@@ -36,12 +36,12 @@ It follows the record's other fields, and only once a shipper has asked, so a cl
 ## Numbers that are freed
 
 Applied windows are deleted, so a sleeper can create one again. The design said to list after each create. `models/standby.py` shows that a shipper need not: the window at the mark stays, so a false chain never joins the true one.
-But a promotion must, and a follower must read the mark again after the window. We had missed the second, until we asked what a follower would do with a false *final* window.
+It would never learn that it is on one, though, so it now [lists every 2 s](bug-only-ship-fenced-the-old-primary.md). A promotion must list, and a follower must read the mark again after the window. We had missed the second, until we asked what a follower would do with a false *final* window.
 
 ## Copies
 
 A copy's entry names a snapshot in the primary's bucket. To repeat the copy in the standby, that snapshot's moment must be in the standby's history, which it often is not, and the template's changes must be applied first.
-So a copy is shipped as its pages, in pieces that share its stamp and each make the file longer. The file's length says which comes next. A large copy therefore delays the standby, and takes its full size there.
+So a copy is shipped as its pages, in pieces that share its stamp and each make the file longer. The file's length says which comes next. A copy therefore takes its full size there, and a slow one [follows its window](bug-one-damaged-database-stopped-the-standby.md).
 
 ## What went wrong
 

@@ -60,4 +60,4 @@ In the simulator, with three databases and the same distance, it took 10.1 to 10
 
 - The way back copies every database. After a fenced promotion both sides are equal, so the old bucket could follow as it is. That needs windows and a gap for each generation.
 - [The drills](drilling-a-standby.md#what-is-left) have the rest.
-- Between a forced promotion and the fence, both clusters can take writes. Two buckets have no common referee.
+- Between a forced promotion and the fence, both clusters can take writes. [That is now as short as it can be](bug-only-ship-fenced-the-old-primary.md).

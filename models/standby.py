@@ -16,6 +16,12 @@ unless the mark is final.
 `Fence` is a promotion that loses nothing. It stores a bar in the primary's bucket, lists the heartbeats, seals each log, and
 only then ships a last window. It may die anywhere, and another begins again, unless a mark says that the logs are sealed.
 A shipper that meets a final window does the same, unless the standby is a drill.
+
+`Succession` promotes two standbys, each with a fence or by force, while the primary's bucket comes and goes and shippers die. Only
+the one that has created the claim there may fence. Nodes do that too, and one that finds another's claim retires itself.
+
+`Mending` has one database, of which any change may be unreadable on either side. A stand-in then takes its place, until its image
+has come again in two pieces. If it cannot even be opened, a note keeps it closed. A rival follower repeats any window.
 """
 
 from collections.abc import Iterator
@@ -34,6 +40,8 @@ class Case(NamedTuple):
     takeovers: int = 0
     reads: int = 0
     fences: str | None = None  # Whom the standby was made to replace.
+    standbys: int = 1
+    damages: int = 0
 
 
 CASES = {
@@ -44,6 +52,8 @@ CASES = {
     "reads": Case(payments=2, reads=2),
     "fence": Case(fences="primary"),
     "drill": Case(fences="nobody"),
+    "two-standbys": Case(standbys=2),
+    "damage": Case(payments=4, damages=2),
 }
 MISTAKES = {
     "overwrite": ("rival-shippers", "a window is stored with PUT"),
@@ -61,6 +71,15 @@ MISTAKES = {
     "list-first": ("fence", "the bar is stored after the listing"),
     "window-first": ("fence", "the last window is taken before the logs are sealed"),
     "bar-is-enough": ("fence", "a second promotion seals nothing if it finds the bar"),
+    "look-only-at-creates": ("rival-shippers", "a shipper learns of a later window only when its create fails"),
+    "no-claim": ("two-standbys", "a promotion fences whoever else has"),
+    "only-ship-fences": ("two-standbys", "nodes leave the old primary to a shipper"),
+    "loser-goes-on": ("two-standbys", "a standby that was promoted by force goes on though another has the claim"),
+    "pass-over-damage": ("damage", "a change that cannot be applied is left out, and the database stays"),
+    "stand-in-keeps-its-stamp": ("damage", "a stand-in does not take the stamps of the changes that it passes over"),
+    "no-note": ("damage", "a database that could not be opened is served once it can be"),
+    "whole-at-first-piece": ("damage", "a database is served while its pieces come"),
+    "mend-past-a-change": ("damage", "an image is accepted though a later change has been passed over"),
     "fence-any": ("drill", "a shipper fences its source whatever the standby was made for"),
 }
 
@@ -142,6 +161,9 @@ class Standby:
             ends = newest.is_final and (promotes or self.mistake != "ship-past-final")
             yield f"finds {newest}", state, actor._replace(step="done" if ends else "create", window=newest)
         elif actor.step == "create":
+            is_overtaken = any(it.number > last.number for it in state.windows)
+            if is_overtaken and not promotes and self.mistake != "look-only-at-creates":
+                yield "lists a later window", state, Actor(actor.role)
             for through in [last.through] if promotes else range(last.through + 1, self.payments + 1):
                 new, taken = Window(last.number + 1, last.through, through, promotes), window_at(state, last.number + 1)
                 if taken and self.mistake != "overwrite":
@@ -202,6 +224,8 @@ class Standby:
     def fault(self, state: State, is_last: bool) -> str | None:
         if state.served_as_of is None:
             return "the promotion never ends" if is_last else None
+        if is_last and any(it.role == "ship" and it.step != "done" for it in state.actors):
+            return "a shipper never learns of the promotion"
         told = next(it for it in state.actors if it.role == "promote")
         if told.step == "done" and told.window.through != state.served_as_of:
             return f"promote has named moment {told.window.through}, and clients see {state.served_as_of}"
@@ -330,7 +354,161 @@ class Fence:
         return "a payment was acknowledged that the standby lacks" if is_lost else None
 
 
-def model(case: Case, mistake: str | None) -> Standby | Reads | Fence:
+class Heir(NamedTuple):
+    step: str = "follows"
+    has_shipper: bool = True
+
+
+class Regions(NamedTuple):
+    heirs: tuple[Heir, ...]
+    claim: int | None = None
+    is_fenced: bool = False
+    is_reachable: bool = True
+    cuts: int = 1
+
+
+class Succession:
+    def __init__(self, case: Case, mistake: str | None) -> None:
+        self.mistake, self.start = mistake, Regions((Heir(),) * case.standbys)
+
+    def steps(self, state: Regions) -> Iterator[tuple[str, Regions]]:
+        if not state.is_reachable:
+            yield "the primary's bucket is back", state._replace(is_reachable=True)
+        elif state.cuts:
+            yield "the primary's bucket is cut off", state._replace(is_reachable=False, cuts=state.cuts - 1)
+        for index, heir in enumerate(state.heirs):
+            for event, after, moved in self.act(state, index, heir):
+                heirs = (*state.heirs[:index], moved, *state.heirs[index + 1 :])
+                yield f"standby {index}: {event}", after._replace(heirs=heirs)
+
+    def act(self, state: Regions, index: int, heir: Heir) -> Iterator[tuple[str, Regions, Heir]]:
+        wins = state.claim in (None, index) or self.mistake == "no-claim"
+        claimed = state._replace(claim=index) if wins else state
+        if heir.has_shipper:
+            yield "its shipper dies", state, heir._replace(has_shipper=False)
+        if heir.step == "follows" and not state.is_reachable:
+            yield "is promoted by force", state, heir._replace(step="forced")
+        elif heir.step == "follows":
+            yield "asks for the claim", claimed, heir._replace(step="claimed" if wins else "refused")
+        elif heir.step == "claimed":
+            yield "is promoted by force", state, heir._replace(step="forced")
+            if state.is_reachable:
+                yield "fences, and is promoted", state._replace(is_fenced=True), heir._replace(step="succeeded")
+        elif heir.step == "forced" and state.is_reachable and (heir.has_shipper or self.mistake != "only-ship-fences"):
+            if wins:
+                yield "claims and fences", claimed._replace(is_fenced=True), heir._replace(step="succeeded")
+            elif self.mistake != "loser-goes-on":
+                yield "finds another's claim, and retires", state, heir._replace(step="retired")
+
+    def fault(self, state: Regions, is_last: bool) -> str | None:
+        steps = [it.step for it in state.heirs]
+        if steps.count("succeeded") > 1:
+            return "the primary has two successors"
+        writers = steps.count("succeeded") + steps.count("forced") + (not state.is_fenced)
+        return f"{writers} clusters take writes for good" if is_last and writers != 1 else None
+
+
+class Change(NamedTuple):
+    kind: str  # A "delta", a "gap", or the "first" or "last" piece of an image.
+    stamp: int
+    follows: int = 0  # The stamp of the change before. For a piece, that of the image's last change.
+
+
+class Tip(NamedTuple):
+    kind: str = "whole"
+    stamp: int = 0
+    holds: int | None = 0  # The last change, if it has all its pages.
+
+
+class Mended(NamedTuple):
+    damages: int
+    windows: tuple[tuple[Change, ...], ...] = ()
+    truths: tuple[int, ...] = (0,)  # The primary's last change by the end of each window.
+    sending: Change | None = None
+    mark: int = 0
+    tip: Tip = Tip()
+    can_open: bool = True
+    closed_through: int = 0
+
+
+class Mending:
+    def __init__(self, case: Case, mistake: str | None) -> None:
+        self.windows, self.mistake, self.start = case.payments, mistake, Mended(case.damages)
+
+    def steps(self, state: Mended) -> Iterator[tuple[str, Mended]]:
+        if len(state.windows) == state.mark < self.windows:
+            yield from self.ship(state)
+        for index, run in enumerate(state.windows[: state.mark + 1]):
+            for after in self.apply(state, run):
+                yield f"{run} is applied, which leaves {after.tip}", after._replace(mark=max(state.mark, index + 1))
+        if not state.can_open:
+            yield "its object is restored", state._replace(can_open=True)
+        elif state.damages:
+            yield "the standby loses its object", state._replace(can_open=False, damages=state.damages - 1)
+
+    def ship(self, state: Mended) -> Iterator[tuple[str, Mended]]:
+        after, last = len(state.windows), state.truths[-1]
+        first, rest = Change("first", after, last), Change("last", after, last)
+        # A shipper may take over at any time, and begin again.
+        mendings: list[tuple[tuple[Change, ...], Change | None]] = [((), None), ((first,), rest), ((first, rest), None)]
+        if state.sending:
+            mendings.append(((state.sending,), None))
+        for pieces, sending in mendings:
+            for kind in ["none"] + (["delta", "gap"] if sending is None else []):
+                run = pieces if kind == "none" else (*pieces, Change(kind, after + 1, last))
+                truths = (*state.truths, last if kind == "none" else after + 1)
+                yield f"{run} is shipped", state._replace(windows=(*state.windows, run), truths=truths, sending=sending)
+
+    def is_closed(self, state: Mended) -> bool:
+        return not state.can_open or state.tip.stamp < state.closed_through
+
+    def apply(self, state: Mended, run: tuple[Change, ...]) -> Iterator[Mended]:
+        if not run:
+            yield state
+        elif not self.is_closed(state):
+            yield from self.append(state, run)
+        elif run[0].kind == "first" and run[0].stamp >= state.mark:
+            yield from self.append(state._replace(tip=Tip("left out", 0, None), can_open=True), run)
+        else:
+            noted = state.closed_through if self.mistake == "no-note" else max(state.closed_through, run[-1].stamp)
+            yield state._replace(closed_through=noted)
+
+    def append(self, state: Mended, run: tuple[Change, ...]) -> Iterator[Mended]:
+        if not run:
+            yield state
+            return
+        change, tip = run[0], state.tip
+        if change.kind in ("delta", "gap"):
+            is_in = tip.stamp >= change.stamp
+            fits = change.kind == "delta" and tip.kind == "whole" and tip.stamp >= change.follows
+            new = Tip("whole", change.stamp, change.stamp if tip.holds == change.follows else None)
+        else:
+            is_later = tip.stamp > change.stamp and self.mistake != "mend-past-a-change"
+            has_first = (tip.kind, tip.stamp) == ("arriving", change.stamp)
+            is_in = tip.kind == "whole" or is_later or (change.kind == "first" and has_first)
+            fits = change.kind == "first" or has_first
+            is_whole = change.kind == "last" or self.mistake == "whole-at-first-piece"
+            holds = change.follows if change.kind == "last" else None
+            new = Tip("whole" if is_whole else "arriving", change.stamp, holds)
+        stays = self.mistake == "pass-over-damage" or (
+            self.mistake == "stand-in-keeps-its-stamp" and tip.kind != "whole"
+        )
+        stand_in = tip if stays else Tip("left out", change.stamp, None)
+        yield from self.append(state._replace(tip=tip if is_in else new if fits else stand_in), run[1:])
+        if fits and not is_in and state.damages:
+            yield from self.append(state._replace(tip=stand_in, damages=state.damages - 1), run[1:])
+
+    def fault(self, state: Mended, is_last: bool) -> str | None:
+        is_served = state.tip.kind == "whole" and not self.is_closed(state)
+        truth = state.truths[state.mark]
+        return f"a client reads {state.tip}, and not {truth}" if is_served and state.tip.holds != truth else None
+
+
+def model(case: Case, mistake: str | None) -> Standby | Reads | Fence | Succession | Mending:
+    if case.standbys > 1:
+        return Succession(case, mistake)
+    if case.damages:
+        return Mending(case, mistake)
     if case.reads:
         return Reads(case, mistake)
     return Fence(case, mistake) if case.fences else Standby(case, mistake)

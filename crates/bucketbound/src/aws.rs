@@ -68,6 +68,20 @@ pub struct Elsewhere {
     to_kms_key_id: Option<String>,
 }
 
+impl Elsewhere {
+    /// With these for what neither its flags nor a profile may say.
+    pub fn or_at(self, endpoint: Option<String>, region: Option<String>) -> Self {
+        match self.to_profile {
+            Some(_) => self,
+            None => Self {
+                to_endpoint: self.to_endpoint.or(endpoint),
+                to_region: self.to_region.or(region),
+                ..self
+            },
+        }
+    }
+}
+
 impl Variables {
     pub fn from_environment() -> Result<Self> {
         let text = |word: std::ffi::OsString| word.to_string_lossy().into_owned();
@@ -85,6 +99,11 @@ impl Variables {
             return Ok(self);
         }
         Ok(self.profile(name.as_deref(), !self.has(IDENTITY))?.beneath(self))
+    }
+
+    /// The endpoint and the region.
+    pub fn whereabouts(&self) -> [Option<String>; 2] {
+        [ENDPOINT, REGION].map(|starts| self.value(starts).cloned())
     }
 
     pub fn at(self, endpoint: &str) -> Self {

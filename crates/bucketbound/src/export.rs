@@ -7,11 +7,12 @@
 use std::{
     io,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, bail, ensure};
 use host::Host;
-use node::{Inspector, Visitor};
+use node::{Inspector, Target, Visitor};
 use pages::{Image, PAGE_SIZE, PageError};
 use protocol::ShardId;
 use serde_json::json;
@@ -23,6 +24,8 @@ use crate::{
 
 /// A snapshot is collected under us only if its shard changes owner, and a node that was silent may answer later.
 const ATTEMPTS: usize = 5;
+/// A standby's nodes are a second or two behind its windows.
+const APPLYING_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -58,7 +61,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (pages, draft) = (beside_output()?, beside_output()?);
 
     let (host, shard) = (Host::real(), ShardId(database.as_str().into()));
-    let visitor = visitor(&host, &location.open_cluster(&host).await?).await?;
+    let bucket = location.open_cluster(&host).await?;
+    if let Some(windows) = Target::new(&host, &bucket).windows().await? {
+        let applied = windows.until_applied(windows.newest().await?.through);
+        let why = "it is a standby that has yet to apply what has been shipped: start its nodes, and let them catch up";
+        host.timeout(APPLYING_PATIENCE, applied).await.context(why)??;
+    }
+    let visitor = visitor(&host, &bucket).await?;
     for attempt in 1.. {
         match copy(&visitor, &location.inspector(&host).await?, &shard, pages.path()).await {
             Err(error)

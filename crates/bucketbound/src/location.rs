@@ -6,7 +6,8 @@ use anyhow::{Context, anyhow, bail};
 use bucket::{Bucket, Store, spread};
 use futures::future::{join_all, try_join_all};
 use host::{Host, Outgoing};
-use node::{ClusterKey, Inspector, SecureNetwork, Visitor, Writers};
+use node::{ClusterKey, Inspector, Reach, SecureNetwork, Visitor, Writers};
+use protocol::pairing::Address;
 use stores::{S3Store, Striped};
 
 use crate::aws::{Elsewhere, Variables};
@@ -18,7 +19,7 @@ const DAMAGED_UPLOADS: usize = 3;
 /// One that is not answered must not hold up a restart.
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(2);
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Location {
     /// The cluster's place in the bucket. Endpoint and credentials come from the AWS_* variables or the AWS profile
     #[arg(long, env = "BUCKETBOUND_BUCKET", value_name = "s3://NAME/PREFIX")]
@@ -44,6 +45,27 @@ impl Location {
     /// The bucket's name and the prefix. The endpoint is left out, since each node may have its own.
     pub fn place(&self) -> &str {
         self.bucket.trim_end_matches('/')
+    }
+
+    /// For the other region, whose nodes may have to find this bucket.
+    pub fn address(&self) -> anyhow::Result<Address> {
+        let [endpoint, region] =
+            Variables::from_environment()?.elsewhere(self.elsewhere.clone())?.whereabouts();
+        Ok(Address { place: self.place().into(), endpoint, region })
+    }
+
+    /// The bucket at an address, with our own keys, except as `elsewhere` says.
+    pub fn store_at(&self, address: &Address, elsewhere: Elsewhere) -> anyhow::Result<Arc<dyn Store>> {
+        let (ours, Address { place, endpoint, region }) = (self.address()?, address.clone());
+        let elsewhere = elsewhere.or_at(endpoint.filter(|it| Some(it) != ours.endpoint.as_ref()), region);
+        Ok(self.beside(&place, elsewhere).store()?)
+    }
+
+    pub fn reach_of_a_node(&self) -> Reach {
+        let this = self.clone();
+        let open =
+            move |it: &Address| this.store_at(it, Elsewhere::default()).map_err(|error| error.to_string());
+        Reach { place: self.place().into(), open: Box::new(open) }
     }
 
     fn store(&self) -> anyhow::Result<Arc<Striped<S3Store>>> {

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, ensure};
 use bucket::Bucket;
 use host::{Host, Tcp, units};
-use node::{ClusterKey, Config, Node, NodeId, SecureNetwork, Target, Tuning, Writers};
+use node::{ClusterKey, Config, Node, NodeId, SecureNetwork, Standing, Target, Tuning, Writers};
 use tokio::net::TcpListener;
 
 use crate::{
@@ -134,7 +134,7 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
     );
 
     let bucket = args.location.open(&host)?.with_resends(!args.no_resends);
-    let (key, is_standby) =
+    let (key, standing) =
         open_cluster(&host, &args.location, &bucket).await.context("refusing this bucket")?;
     let advertise = args.advertise.unwrap_or_else(|| peers.address().to_string());
     let writers = Writers::join(&host, &bucket, &advertise);
@@ -153,10 +153,12 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
             ..front::Config::default()
         },
         tuning,
-        is_standby,
+        is_standby: standing == Standing::Standby,
+        has_been_standby: standing != Standing::NeverATarget,
     };
     let network = Arc::new(SecureNetwork::new(&host, peers, &key, writers));
     let node = server::start(host, bucket, network, config).await;
+    node.watch_other_regions(args.location.reach_of_a_node());
     let clients = socket.listen(4096).with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!(address = %clients.local_addr()?, "accepting clients");
     Ok((node, clients))
@@ -246,10 +248,10 @@ async fn open_cluster(
     host: &Host,
     location: &Location,
     bucket: &Bucket,
-) -> anyhow::Result<(ClusterKey, bool)> {
+) -> anyhow::Result<(ClusterKey, Standing)> {
     let target = Target::new(host, bucket);
     bucket.first_answer(target.standing()).await.map_err(anyhow::Error::msg)??.expect_cluster()?;
     let key = adoption::adopt(host, location, bucket).await?;
-    let is_standby = tokio::join!(target.prepare_to_serve(), Identity::keep(location, bucket, &key)).0?;
-    Ok((key, is_standby))
+    let standing = tokio::join!(target.prepare_to_serve(), Identity::keep(location, bucket, &key)).0?;
+    Ok((key, standing))
 }

@@ -7,10 +7,15 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bucket::Bucket;
+use futures::future::OptionFuture;
 use host::Host;
-use node::{Backup, Shipper, Standing, Target};
+use node::{Backup, BackupError, Handover, ReadBack, Shipper, Standing, Succession, Target, Windows};
 use pages::Scrutiny;
-use protocol::Timestamp;
+use protocol::{
+    Timestamp,
+    lacks::{self, Lack},
+    pairing::{Pairing, Verdict},
+};
 use serde_json::json;
 use values::Zone;
 
@@ -24,6 +29,9 @@ use crate::{
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Until then some of the nodes still refuse clients.
 const ALL_HEAR_WITHIN: Duration = Duration::from_secs(3);
+/// How long a promotion by force waits for the primary's bucket, before and after it has promoted.
+const CLAIM_PATIENCE: Duration = Duration::from_secs(4);
+const FENCE_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 #[command(mut_args = about_the_primary)]
@@ -33,9 +41,12 @@ pub struct Args {
     /// Stop the standby's primary, which is here, from taking writes, and promote with all that it has acknowledged
     #[arg(long, env = "BUCKETBOUND_FENCE", value_name = "s3://NAME/PREFIX", conflicts_with = "force")]
     fence: Option<String>,
-    /// Promote a standby with what has been shipped, which lacks the primary's last commits. `ship` fences the primary once it can
+    /// Promote a standby with what has been shipped, which lacks the primary's last commits. The primary is fenced once it can be reached
     #[arg(long, env = "BUCKETBOUND_FORCE")]
     force: bool,
+    /// Do not read every page of the standby before the fence. If one is damaged, the fence then gives up its only sound copy
+    #[arg(long, env = "BUCKETBOUND_SKIP_READ_BACK", requires = "fence")]
+    skip_read_back: bool,
     /// Print JSON
     #[arg(long, env = "BUCKETBOUND_JSON")]
     json: bool,
@@ -54,13 +65,15 @@ fn about_the_primary(arg: clap::Arg) -> clap::Arg {
         .help_heading("A primary elsewhere")
 }
 
-pub async fn run(Args { location, fence, force, json, elsewhere }: Args) -> anyhow::Result<()> {
-    let (host, place) = (Host::real(), location.place());
-    let bucket = location.open(&host)?;
-    let target = Target::new(&host, &bucket);
-    let primary = fence.map(|primary| location.beside(&primary, elsewhere));
+pub async fn run(
+    Args { location, fence, force, skip_read_back, json, elsewhere }: Args,
+) -> anyhow::Result<()> {
+    let (host, place) = (&Host::real(), location.place());
+    let bucket = &location.open(host)?;
+    let target = &Target::new(host, bucket);
+    let primary = fence.map(|primary| location.beside(&primary, elsewhere.clone()));
     let check = async {
-        let standing = location.reach(&host, &bucket, target.standing()).await??;
+        let standing = location.reach(host, bucket, target.standing()).await??;
         standing.expect_backup()?;
         ensure!(
             force || primary.is_some() || standing != Standing::Standby,
@@ -68,55 +81,108 @@ pub async fn run(Args { location, fence, force, json, elsewhere }: Args) -> anyh
              nothing, or --force if that is out of reach"
         );
         let fence = match &primary {
-            Some(primary) => Some(Fence::prepare(&host, &bucket, primary).await?),
+            Some(primary) => Some(Fence::prepare(host, bucket, place, primary).await?),
             None => None,
         };
         // Every refusal comes first, since no backup can mend a target once it is promoted. Running nodes have made these checks.
         if !matches!(fence, Some(Fence::First(_))) {
-            adoption::adopt(&host, &location, &bucket).await?;
+            adoption::adopt(host, &location, bucket).await?;
         }
-        anyhow::Ok((standing, fence, target.is_drill().await? == Some(false)))
+        let is_forced = force && fence.is_none();
+        let found = if is_forced { claim_primary(host, &location, bucket, elsewhere).await? } else { None };
+        anyhow::Ok((standing, fence, found, target.is_drill().await? == Some(false)))
     };
-    let (standing, fence, has_primary) = check.await.with_context(|| format!("refusing {place}"))?;
-    let (moment, was, is_whole) = match (fence, target.windows().await?.filter(|_| force)) {
-        (Some(fence), _) => fence.run(&host).await.map(|(moment, is_whole)| (moment, standing, is_whole))?,
-        (None, Some(windows)) => (windows.close(None).await?.through, Standing::Standby, false),
-        (None, None) => {
-            (target.promote().await.with_context(|| format!("refusing {place}"))?, standing, false)
-        }
+    let (standing, fence, found, has_primary) = check.await.with_context(|| format!("refusing {place}"))?;
+    let (moment, is_whole) = match (fence, target.windows().await?.filter(|_| force)) {
+        (Some(fence), _) => fence.run(host, bucket, place, !skip_read_back).await?,
+        (None, Some(windows)) => (windows.close(None).await?.through, false),
+        (None, None) => (target.promote().await.with_context(|| format!("refusing {place}"))?, false),
     };
-    let is_serving = was == Standing::Standby && await_nodes(&host, &bucket, &target).await?;
-    let (moment, was_promoted, is_fenced) = (spell(moment), was == Standing::Promoted, primary.is_some());
+    let fence_found = async {
+        let Some(source) = &found else { return Ok(()) };
+        let succession = Succession { host, source, target, place };
+        anyhow::Ok(host.timeout(FENCE_PATIENCE, succession.conclude(moment)).await.transpose().map(drop)?)
+    };
+    let serve = async { Ok(standing == Standing::Standby && await_nodes(host, bucket, target).await?) };
+    let ((), is_serving) = tokio::try_join!(fence_found, serve)?;
+    let old = OldPrimary::read(host, bucket).await?;
+    let fenced =
+        primary.as_ref().map(Location::place).or(old.iter().find(|it| it.is_fenced).map(|it| &*it.place));
+    let (moment, was_promoted) = (spell(moment), standing == Standing::Promoted);
+    let lacks = if was_promoted { Vec::new() } else { lacking(bucket).await };
     if json {
+        let lost_nothing = is_whole && lacks.is_empty();
         println!(
             "{:#}",
-            json!({"bucket": place, "moment": moment, "was_promoted": was_promoted, "fenced": is_fenced, "lost_nothing": is_whole})
+            json!({"bucket": place, "moment": moment, "was_promoted": was_promoted, "fenced": fenced.is_some(), "lost_nothing": lost_nothing, "lacks": lacks})
         );
         return Ok(());
     } else if was_promoted {
         println!("{place} is a cluster already. It began as of {moment}.");
     } else if is_serving {
         println!("{place} is now a cluster, as of {moment}, and its nodes take clients.");
-    } else if was == Standing::Standby {
+    } else if standing == Standing::Standby {
         println!(
             "{place} is now a cluster, as of {moment}. Start nodes on it: they apply what has been shipped, and then take clients."
         );
     } else {
         println!("{place} is now a cluster, as of {moment}, and takes no more backups. Start nodes on it.");
     }
-    match primary.as_ref().map(Location::place) {
-        Some(primary) if is_whole => println!("{primary} has been fenced, and nothing was lost."),
-        Some(primary) => println!(
+    if !lacks.is_empty() {
+        println!("It lacks these databases, which were damaged or on their way: {}.", lacks.join(", "));
+    }
+    match (fenced, old.as_ref().and_then(OldPrimary::warning)) {
+        (Some(primary), _) if is_whole && lacks.is_empty() => {
+            println!("{primary} has been fenced, and nothing was lost.")
+        }
+        (Some(primary), _) if is_whole => {
+            println!("{primary} has been fenced, and no other database has lost a commit.")
+        }
+        (Some(primary), _) if force => {
+            println!("{primary} has been fenced. What it committed after that moment is lost.")
+        }
+        (Some(primary), _) => println!(
             "{primary} has been fenced. The promotion came earlier, and if that was by force, its last commits were lost."
         ),
-        None if has_primary => {
-            println!(
-                "Its primary may take writes until `ship`, or `promote --fence`, can reach both buckets."
-            )
-        }
-        None => {}
+        (None, Some(warning)) => println!("{warning}"),
+        (None, None) if has_primary => println!(
+            "Its primary is NOT FENCED, and may take writes until `ship`, or `promote --fence`, can reach both buckets."
+        ),
+        (None, None) => {}
     }
     Ok(())
+}
+
+/// For a promotion by force. Returns the primary's bucket if that answers, once it names this standby as its successor.
+async fn claim_primary(
+    host: &Host,
+    location: &Location,
+    bucket: &Bucket,
+    elsewhere: Elsewhere,
+) -> anyhow::Result<Option<Bucket>> {
+    let (target, place) = (&Target::new(host, bucket), location.place());
+    // Damage here must not keep the standby out, just when it is needed.
+    let pairing =
+        Pairing::of_standby(bucket).await.unwrap_or_default().filter(|it| it.standby.place == place);
+    let Some(pairing) = pairing else { return Ok(None) };
+    let is_standby = target.promoted_as_of().await?.is_none();
+    if is_standby && target.is_drill().await? != Some(false) {
+        return Ok(None);
+    }
+    let claim = async {
+        let source = node::knock(host, location.store_at(&pairing.primary, elsewhere).ok()?).await.ok()?;
+        Pairing::at_primary(&source, place).await.ok()?.filter(|it| it.id == pairing.id)?;
+        let succession = Succession { host, source: &source, target, place };
+        match if is_standby { succession.claim().await } else { Ok(()) } {
+            Err(beaten @ BackupError::Beaten(_)) => Some(Err(beaten)),
+            _ => Some(Ok(source)),
+        }
+    };
+    let found = host.timeout(CLAIM_PATIENCE, claim).await.flatten().transpose()?;
+    if let (None, Ok(Some(Verdict::Beaten(by)))) = (&found, Verdict::of(bucket).await) {
+        return Err(BackupError::Beaten(by).into());
+    }
+    Ok(found)
 }
 
 enum Fence {
@@ -127,13 +193,14 @@ enum Fence {
 
 impl Fence {
     /// It writes nothing.
-    async fn prepare(host: &Host, bucket: &Bucket, primary: &Location) -> anyhow::Result<Self> {
+    async fn prepare(host: &Host, bucket: &Bucket, place: &str, primary: &Location) -> anyhow::Result<Self> {
         let (target, (from, identity)) =
             (Target::new(host, bucket), route::open_source(host, primary).await?);
         target.expect_to_replace(identity).await?;
         if let Some(moment) = target.promoted_as_of().await? {
             return Ok(Self::Afterwards(from, moment));
         }
+        Succession { host, source: &from, target: &target, place }.expect_no_rival().await?;
         let beats = host.timeout(protocol::LEASE_TERM, node::until_heartbeat(host, bucket));
         let (source, beats) = tokio::join!(route::running_source(host, &from), beats);
         let source =
@@ -144,25 +211,72 @@ impl Fence {
         );
         let backup =
             Backup { host: host.clone(), source, target, concurrency: 1, scrutiny: Scrutiny::EveryByte };
-        Ok(Self::First(Box::new(Shipper { backup, part_bytes: Shipper::PART_BYTES })))
+        Ok(Self::First(Box::new(Shipper::new(backup))))
     }
 
-    /// As [`Shipper::hand_over`].
-    async fn run(self, host: &Host) -> anyhow::Result<(Timestamp, bool)> {
-        match self {
-            Self::Afterwards(primary, moment) => {
-                protocol::retirement::retire(host, &primary, moment).await;
+    /// As [`Handover::run`].
+    async fn run(
+        self,
+        host: &Host,
+        bucket: &Bucket,
+        place: &str,
+        reads_back: bool,
+    ) -> anyhow::Result<(Timestamp, bool)> {
+        let target = &Target::new(host, bucket);
+        match &self {
+            &Self::Afterwards(ref source, moment) => {
+                Succession { host, source, target, place }.fence(moment).await?;
                 Ok((moment, false))
             }
             Self::First(shipper) => {
-                let _bar = progress::bar("Catching up, and fencing the primary", "pos", 1);
-                shipper
-                    .hand_over()
-                    .await
+                let _bar = progress::bar("Checking the standby, and fencing the primary", "pos", 1);
+                let owners = if reads_back { route::running_source(host, bucket).await.ok() } else { None };
+                let without_owners = if reads_back { ReadBack::Directories } else { ReadBack::Nothing };
+                let read_back = owners.as_ref().map_or(without_owners, ReadBack::AndOwners);
+                let handed_over = Handover { shipper, place, read_back }.run().await;
+                handed_over
                     .context("the standby has not been promoted. `status` says whether the primary is fenced")
             }
         }
     }
+}
+
+/// What a standby knows of its primary, once it or a rival has been promoted.
+#[derive(serde::Serialize)]
+pub struct OldPrimary {
+    place: String,
+    is_fenced: bool,
+    /// The other standby that has taken its place, if one has.
+    successor: Option<String>,
+}
+
+impl OldPrimary {
+    pub async fn read(host: &Host, bucket: &Bucket) -> anyhow::Result<Option<Self>> {
+        let Ok(Some(Pairing { primary, .. })) = Pairing::of_standby(bucket).await else { return Ok(None) };
+        let (is_fenced, successor) = match Verdict::of(bucket).await {
+            Ok(Some(Verdict::Fenced)) => (true, None),
+            Ok(Some(Verdict::Beaten(by))) => (false, Some(by)),
+            _ if Target::new(host, bucket).has_replaced_source().await? => (false, None),
+            _ => return Ok(None),
+        };
+        Ok(Some(Self { place: primary.place, is_fenced, successor }))
+    }
+
+    pub fn warning(&self) -> Option<String> {
+        let Self { place, is_fenced, successor } = self;
+        (!is_fenced).then(|| match successor {
+            Some(other) => format!("The standby at {other} has taken the place of {place}, so this one is of no more use."),
+            None => format!(
+                "The old primary at {place} is NOT FENCED, and may be taking writes that will be lost. Keep clients away from it. \
+                 It is fenced as soon as `ship`, or a node of either cluster, can reach both buckets."
+            ),
+        })
+    }
+}
+
+/// The databases that a standby cannot serve.
+pub async fn lacking(bucket: &Bucket) -> Vec<String> {
+    lacks::names(&Lack::all(bucket).await).iter().map(ToString::to_string).collect()
 }
 
 pub fn spell(moment: Timestamp) -> String {
@@ -180,8 +294,14 @@ async fn await_nodes(host: &Host, bucket: &Bucket, target: &Target) -> anyhow::R
             host.sleep(10 * LOOK_EVERY).await;
         }
     };
+    let stuck = async {
+        Ok::<_, BackupError>(
+            OptionFuture::from(target.windows().await?.as_ref().map(Windows::until_stuck)).await,
+        )
+    };
     tokio::select! {
         promoted = target.until_promoted(LOOK_EVERY) => promoted?,
+        Ok(Some(damage)) = stuck => return Err(damage).context("the promotion cannot end until that object is restored"),
         () = none_answers => return Ok(false),
     };
     let all_hear = async {

@@ -5,6 +5,7 @@ use bucket::{Bucket, Class, FORMAT_KEY, envelope};
 use host::Host;
 use node::{Backup, BackupError, ClusterKey, Purpose, Source, Standing, Succession, Target};
 use pages::Scrutiny;
+use protocol::pairing::Address;
 
 use crate::{
     apart,
@@ -37,6 +38,8 @@ pub struct Ends {
     /// The source's.
     pub identity: u64,
     pub there: Location,
+    /// The source's and the target's.
+    pub addresses: [Address; 2],
 }
 
 type Standby<'a> = Option<(Succession<'a>, Purpose)>;
@@ -44,12 +47,14 @@ type Standby<'a> = Option<(Succession<'a>, Purpose)>;
 impl Route {
     pub async fn ends(&self, host: &Host) -> anyhow::Result<Ends> {
         let (from, identity) = open_source(host, &self.location).await?;
-        Ok(Ends { from, identity, there: self.location.beside(&self.to, self.elsewhere.clone()) })
+        let there = self.location.beside(&self.to, self.elsewhere.clone());
+        Ok(Ends { from, identity, addresses: [self.location.address()?, there.address()?], there })
     }
 
     /// Reserves the target for the source's backups, or for a standby.
     pub async fn open(&self, host: &Host, ends: &Ends, standby: Standby<'_>) -> anyhow::Result<Backup> {
-        let (Self { location, to, concurrency, .. }, Ends { from, identity, there }) = (self, ends);
+        let (Self { location, to, concurrency, .. }, Ends { from, identity, there, addresses }) =
+            (self, ends);
         ensure!(
             standby.is_none() || bucket::format::active() >= STANDBY_FORMAT,
             "a standby needs format {STANDBY_FORMAT}: upgrade the source's nodes, and run `bucketbound upgrade --finish`"
@@ -63,7 +68,8 @@ impl Route {
         };
         let target = open.await.with_context(|| format!("refusing {to}"))?;
         if let Some((succession, purpose)) = standby {
-            let registered = location.reach(host, from, succession.register(purpose)).await;
+            let registered =
+                location.reach(host, from, succession.register(purpose, addresses.clone())).await;
             registered
                 .context("a standby needs the right to write its source's bucket, in order to fence it")?;
         }

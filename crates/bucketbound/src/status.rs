@@ -11,7 +11,7 @@ use serde_json::json;
 
 use crate::{
     location::{Location, visitor},
-    promote::spell,
+    promote::{OldPrimary, lacking, spell},
 };
 
 /// A healthy decision takes two bucket round trips. Shorter waits are not worth a line.
@@ -47,8 +47,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         if let Some(name) = &args.database {
             return show_database(&bucket, &nodes, name, args.json).await;
         }
-        let standby = Standby::read(&host, &bucket).await?;
+        let (standby, old_primary) =
+            tokio::try_join!(Standby::read(&host, &bucket), OldPrimary::read(&host, &bucket))?;
         standby.iter().filter(|_| !args.json).for_each(Standby::show);
+        old_primary
+            .iter()
+            .filter(|_| !args.json)
+            .filter_map(OldPrimary::warning)
+            .for_each(|it| println!("{it}\n"));
         let is_fenced = protocol::retirement::progress(&bucket).await;
         match is_fenced.filter(|_| !args.json) {
             Some(true) => {
@@ -65,7 +71,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             let history = History::read(&host, &bucket, &nodes).await?;
             println!(
                 "{:#}",
-                json!({"nodes": entries.collect::<Vec<_>>(), "dollars": dollars, "history": history, "map": map, "standby": standby, "fenced": is_fenced == Some(true)})
+                json!({"nodes": entries.collect::<Vec<_>>(), "dollars": dollars, "history": history, "map": map, "standby": standby, "old_primary": old_primary, "fenced": is_fenced == Some(true)})
             );
         } else if nodes.is_empty() {
             if let Err(why) = Target::new(&host, &bucket).standing().await?.expect_cluster() {
@@ -305,6 +311,8 @@ struct Standby {
     applied_lag_seconds: f64,
     is_being_promoted: bool,
     is_drill: bool,
+    /// The databases that it cannot serve, as they have not been shipped whole.
+    lacks: Vec<String>,
 }
 
 impl Standby {
@@ -320,6 +328,7 @@ impl Standby {
             applied_lag_seconds: lag(applied.through),
             is_being_promoted: shipped.is_final,
             is_drill: target.is_drill().await? == Some(true),
+            lacks: lacking(bucket).await,
         }))
     }
 
@@ -329,6 +338,12 @@ impl Standby {
             "This is a standby. It has been shipped up to {shipped}, which is {shipped_lag_seconds:.1} s ago."
         );
         println!("Its nodes have applied up to {applied}, which is {applied_lag_seconds:.1} s ago.");
+        if !self.lacks.is_empty() {
+            println!(
+                "It lacks these databases, until `ship` can send them again: {}.",
+                self.lacks.join(", ")
+            );
+        }
         if self.is_drill {
             println!("It is a drill, so its promotion stops no primary.");
         }

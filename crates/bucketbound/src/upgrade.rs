@@ -6,7 +6,7 @@ use anyhow::{Context, bail};
 use bucket::{Bucket, format};
 use futures::future::join_all;
 use host::{Host, TICK};
-use node::ClusterKey;
+use node::{ClusterKey, Target};
 use protocol::{
     keys,
     upgrade::{self, Unsealed},
@@ -71,6 +71,8 @@ async fn active(bucket: &Bucket) -> anyhow::Result<u8> {
 }
 
 async fn finish(host: &Host, bucket: &Bucket) -> anyhow::Result<()> {
+    // The next backup would be in its source's format, and that build could not read this one.
+    Target::new(host, bucket).standing().await?.expect_cluster().context("the format stays as it is")?;
     let (active, newest, deadline) = (active(bucket).await?, format::newest(), host.now() + PATIENCE);
     if active == newest {
         return Ok(());

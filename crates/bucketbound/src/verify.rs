@@ -115,6 +115,11 @@ async fn examine(args: &Args, host: &Host, bucket: Bucket, listed: Vec<Listed>) 
 
     let mut report = Report::default();
     report.problems.extend(missing_from_backup(&Target::new(host, &bucket), &listed).await?);
+    if let Some(windows) = Target::new(host, &bucket).windows().await? {
+        report
+            .problems
+            .extend(windows.check().await.err().map(|it| blame(it.into())).transpose()?.map(Problem::from));
+    }
     let begun = shards_with_pages(listed.iter().filter(|object| !pages::implies_commit(&object.key)));
     let stored = listed.iter().map(|object| object.key.clone()).collect();
     let audit = check_objects(bucket, listed, &mut report).await?;

@@ -14,8 +14,10 @@ pub struct Config {
     pub disk_cache: Option<(PathBuf, Option<u64>)>,
     pub front: front::Config,
     pub tuning: Tuning,
-    /// What [`Target::prepare_to_serve`](crate::Target::prepare_to_serve) has said.
+    /// What [`Target::prepare_to_serve`](crate::Target::prepare_to_serve) has said, as is the next.
     pub is_standby: bool,
+    /// It may also be set for a cluster that began as a backup.
+    pub has_been_standby: bool,
 }
 
 impl Config {

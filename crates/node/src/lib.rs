@@ -59,8 +59,11 @@ pub use rpc::{
     writers::Writers,
 };
 pub use shipping::{
+    handover::Handover,
+    read_back::ReadBack,
     shipper::Shipper,
     succession::{Purpose, Succession},
+    warden::{Reach, knock},
     windows::{Window, Windows},
 };
 
@@ -118,6 +121,8 @@ impl Node {
             claims: Default::default(),
             is_primary: tokio::sync::SetOnce::new_with((!config.is_standby).then_some(())),
             is_retired: false.into(),
+            lacks_nothing: Default::default(),
+            alarms: Default::default(),
             metrics,
             started_at,
             budget,
@@ -152,6 +157,11 @@ impl Node {
     pub async fn serve(self: &Arc<Self>, stream: impl Stream + 'static) {
         self.incarnations.current().restart.until_over().await;
         self.shared.front.serve(stream, self.client()).await;
+    }
+
+    /// From now on this node helps to [end a primary](shipping::warden) whose standby has been promoted.
+    pub fn watch_other_regions(&self, reach: Reach) {
+        self.shared.host.duty(shipping::warden::Warden::new(self.incarnations.clone(), reach).keep_watch());
     }
 
     pub fn client(self: &Arc<Self>) -> Client {

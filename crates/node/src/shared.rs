@@ -2,7 +2,7 @@
 
 use std::sync::{
     Arc, OnceLock,
-    atomic::{AtomicBool, Ordering::SeqCst},
+    atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
 };
 
 use bucket::Bucket;
@@ -10,7 +10,7 @@ use front::Front;
 use futures::future::BoxFuture;
 use host::{Host, Instant, Network, UnderWay};
 use pages::PageStore;
-use protocol::{Clock, Decisions, IncarnationId, Log, Members, Retention};
+use protocol::{Clock, Decisions, IncarnationId, Log, Members, Retention, ShardId, lacks::Lack};
 use sql::Engine;
 use values::SqlState;
 
@@ -51,10 +51,20 @@ pub struct Shared {
     pub applied: Option<Applied>,
     /// Set once we have seen that a standby has [taken our cluster's place](protocol::retirement).
     pub is_retired: AtomicBool,
+    /// Set if we have found since the promotion that no database is [lacking](protocol::lacks).
+    pub lacks_nothing: tokio::sync::OnceCell<bool>,
+    pub alarms: Alarms,
     pub metrics: Metrics,
     pub started_at: Instant,
     pub budget: Budget,
     pub config: Config,
+}
+
+/// What the [warden](crate::shipping::warden) has found, while this node is first in line.
+#[derive(Default)]
+pub struct Alarms {
+    pub has_unfenced_primary: AtomicBool,
+    pub lacking_databases: AtomicUsize,
 }
 
 /// What nearly every part of an incarnation is built from. Each part keeps only what it uses.
@@ -77,6 +87,13 @@ impl Shared {
     /// For what only a primary may do. Whoever asks it of us has heard of the promotion first, and should try again.
     pub fn expect_primary(&self) -> Result<(), Cause> {
         if self.is_standby() { Err(Cause::Moving) } else { Ok(()) }
+    }
+
+    /// For a cluster that has been a standby. No note is stored after its promotion.
+    pub async fn lacks_of(&self, shard: &ShardId, bucket: &Bucket) -> Vec<Lack> {
+        let look = async || Lack::all(bucket).await.is_empty();
+        let is_whole = !self.is_standby() && *self.lacks_nothing.get_or_init(look).await;
+        if is_whole { Vec::new() } else { Lack::of(bucket, shard).await }
     }
 
     pub fn is_retired(&self) -> bool {

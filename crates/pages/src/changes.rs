@@ -23,6 +23,11 @@ pub trait Extract: Clone + Send + Sync {
 
     /// Only says that there was a change.
     fn withheld(&self) -> Self;
+
+    /// Says that the shard's changes from this stamp on cannot be read, if its reader can go on without them.
+    fn gap(_stamp: Stamp, _why: &str) -> Option<Self> {
+        None
+    }
 }
 
 /// The most that a clone copies.

@@ -30,6 +30,14 @@ pub struct Logged {
 }
 
 impl Logged {
+    /// What a [gap](Extract::gap) follows. Its bytes say why there is one.
+    const UNKNOWN: Stamp = Stamp::MAX;
+    const FIRST_FORMAT_WITH_GAPS: u8 = 15;
+
+    pub fn is_gap(&self) -> bool {
+        self.previous == Self::UNKNOWN
+    }
+
     /// Whether its bytes mean the same in any bucket.
     pub fn stands_alone(&self) -> bool {
         let delta = &self.bytes[rows::length(&self.bytes)..];
@@ -53,6 +61,11 @@ impl Extract for Logged {
     fn withheld(&self) -> Self {
         Self { bytes: Bytes::new(), ..*self }
     }
+
+    fn gap(stamp: Stamp, why: &str) -> Option<Self> {
+        let gap = Self { previous: Self::UNKNOWN, stamp, bytes: why.to_owned().into() };
+        (bucket::format::active() >= Self::FIRST_FORMAT_WITH_GAPS).then_some(gap)
+    }
 }
 
 /// A change that names nothing in the bucket any more.
@@ -64,6 +77,8 @@ pub enum Detached {
 pub struct Pieces {
     image: Image,
     rows: Option<Attached>,
+    /// It has the file's header until the last piece.
+    meanwhile: Image,
 }
 
 impl PageStore {
@@ -81,7 +96,7 @@ impl PageStore {
         }
         let mut image = Image::empty();
         self.apply(prefix, &mut image, &delta)?;
-        Ok(Detached::Fork(Pieces { image, rows }))
+        Ok(Detached::Fork(Pieces { meanwhile: image.clone(), image, rows }))
     }
 }
 
@@ -93,6 +108,11 @@ fn with_rows(rows: Option<&Attached>, delta: Bytes) -> Bytes {
 }
 
 impl Pieces {
+    /// Of any image. Until the last piece, the file has this `identity` and is not shared.
+    pub fn of(image: Image, identity: u64) -> Self {
+        Self { meanwhile: image.with_sharing(false).with_identity(identity), image, rows: None }
+    }
+
     /// The length of the file before and after each, if each adds about `pages`.
     pub fn lengths(&self, pages: u32) -> Vec<Range<u32>> {
         let Version { page_count, header, .. } = &*self.image.0;
@@ -105,12 +125,16 @@ impl Pieces {
     }
 
     pub async fn read(&self, Range { start, end }: Range<u32>) -> Result<Bytes, PageError> {
+        if self.image.is_empty() {
+            return Ok(Bytes::new());
+        }
         let Version { page_count, header, .. } = *self.image.0;
         let numbers = Vec::from_iter((start + 1..=end).filter(|it| !spare::pages(&header).contains(it)));
         let mut before = Version::empty(Generation::next());
         if start > 0 {
-            (before.page_count, before.header) = (start, header);
+            (before.page_count, before.header) = (start, self.meanwhile.0.header);
         }
+        let header = if end == page_count { header } else { self.meanwhile.0.header };
         let mut after = Version { page_count: end, header, ..before.successor() };
         for (&number, page) in numbers.iter().zip(self.image.read(&numbers).await?) {
             after.write(number, page);

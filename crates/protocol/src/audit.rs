@@ -93,6 +93,9 @@ impl Audit {
         if keys::parse_retired(key).is_some() || keys::parse_standby(key).is_some() {
             return envelope::unwrap(key, body).map(|()| true);
         }
+        if crate::pairing::check_object(key, body)? || crate::lacks::check_object(key, body)? {
+            return Ok(true);
+        }
         if keys::map_number(key).is_some() {
             return crate::OwnerMap::decode(key, body).map(|_| true);
         }

@@ -10,6 +10,8 @@
 //! cluster/retention/<number>            how much of the past is kept; newest first
 //! cluster/revocation/<generation>       the roles had lost some right by this generation; only the last is kept
 //! cluster/standbys/<place>              from format 14; the promotion of the standby there retires this cluster
+//! cluster/primary, cluster/succession   from format 15, in a standby: where its primary is, and whether that has been fenced
+//! cluster/lacks/<shard>/<moment>-<kind>   from format 15, in a standby: it lacks that database's changes
 //! cluster/backup..., <hash>/backup/...   only in a bucket that backups have gone to
 //! audit/<time>-<random>                 lines of the audit log that standard error did not take; only operators read them
 //! nodes/<incarnation>-at-<node>-<address>   heartbeat; also -gone
@@ -17,6 +19,7 @@
 //! nodes/map-<number>                    which nodes should own databases; from format 14; only the last is kept
 //! nodes/upgrade-<format>                the bar: no build may run that cannot read this format
 //! nodes/retired-<moment>                a standby has taken over, so no node that joins may write; -sealed once no other can
+//! nodes/retired-for                     from format 15, the one standby that may do so
 //! cluster/groups                        every database is in a directory
 //! <group's first digits>/lease/<group>/<epoch>-<revision>.main   directories, newest first; each has a copy, !witness
 //! <hash>/db/..., <hash>/witness/...     the leases that each shard had in formats 9 to 11
@@ -167,6 +170,11 @@ pub(crate) fn parse_retired(key: &str) -> Option<(Timestamp, bool)> {
     [false, true].into_iter().find(|&is_sealed| retired(shipped, is_sealed) == key).map(|it| (shipped, it))
 }
 
+/// It begins as the bars do, so that whoever deletes those to undo a fence deletes this too.
+pub const SUCCESSOR: &str = "nodes/retired-for";
+pub const PRIMARY: &str = "cluster/primary";
+pub const SUCCESSION: &str = "cluster/succession";
+pub const LACKS: &str = "cluster/lacks/";
 pub const STANDBYS: &str = "cluster/standbys/";
 
 pub fn standby(place: &str) -> String {

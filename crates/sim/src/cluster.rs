@@ -1,6 +1,6 @@
 //! Real nodes on simulated machines, their clients, and the things that can be done to them.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use bucket::Bucket;
 use host::{Host, Stream};
@@ -8,7 +8,7 @@ use lab::{
     client::{Connection, Failure, Login, Style},
     history::{Action, Connect, Outcome, Plan, Row, Table, Workload, database_name},
 };
-use node::{Config, Node, NodeId, NodeStatus, Target};
+use node::{Config, Node, NodeId, NodeStatus, Reach, Standing, Target};
 use pages::{CacheConfig, PageStore};
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, oneshot};
@@ -18,7 +18,7 @@ use crate::{
     executor::Process,
     liveness::Harms,
     millis,
-    network::{CLIENTS, Wires},
+    network::{ABROAD, CLIENTS, Wires},
     speeds::Speeds,
 };
 
@@ -28,6 +28,25 @@ struct Started {
     process: Process,
     /// Set once it has joined.
     node: Arc<SetOnce<Arc<Node>>>,
+}
+
+#[derive(Clone)]
+struct OtherRegions {
+    /// Our own.
+    place: String,
+    others: BTreeMap<String, Arc<SimulatedBucket>>,
+}
+
+impl OtherRegions {
+    fn reach(&self, process: &Process) -> Reach {
+        let (Self { place, others }, process) = (self.clone(), process.clone());
+        Reach {
+            place,
+            open: Box::new(move |it| {
+                Ok(others.get(&it.place).ok_or("it is unknown")?.store(ABROAD, &process))
+            }),
+        }
+    }
 }
 
 type Machines = Arc<Mutex<Vec<Option<Started>>>>;
@@ -45,6 +64,7 @@ pub struct Cluster {
     pub(crate) harms: Harms,
     pub(crate) speeds: Speeds,
     pub(crate) began_as_standby: bool,
+    regions: Arc<Mutex<Option<OtherRegions>>>,
     machines: Machines,
     disks: Option<tempfile::TempDir>,
 }
@@ -68,6 +88,7 @@ impl Cluster {
         let disks = setup.disk_bytes.map(|_| tempfile::tempdir().expect("there is a temporary folder"));
         Self {
             disks,
+            regions: Arc::default(),
             setup,
             dice,
             world,
@@ -177,18 +198,39 @@ impl Cluster {
         let (front, tuning) =
             (front::Config { reads: setup.reads, ..front::Config::default() }, setup.node.clone());
         let (memory_bytes, was_standby) = (setup.memory_bytes, self.began_as_standby);
-        let mut config =
-            Config { id, advertise, memory_bytes, disk_cache: None, front, tuning, is_standby: false };
+        let mut config = Config {
+            id,
+            advertise,
+            memory_bytes,
+            disk_cache: None,
+            front,
+            tuning,
+            is_standby: false,
+            has_been_standby: was_standby,
+        };
 
         let joined = Arc::<SetOnce<_>>::default();
-        self.machines.lock()[node] = Some(Started { process, node: joined.clone() });
+        self.machines.lock()[node] = Some(Started { process: process.clone(), node: joined.clone() });
+        let regions = self.regions.clone();
         host.clone().spawn(async move {
             if was_standby {
                 config.is_standby =
-                    Target::new(&host, &bucket).prepare_to_serve().await.expect("it has been seeded");
+                    Target::new(&host, &bucket).prepare_to_serve().await.expect("it has been seeded")
+                        == Standing::Standby;
             }
-            let _ = joined.set(Node::start_with(host, bucket, network, pages, config).await);
+            let node = Node::start_with(host, bucket, network, pages, config).await;
+            regions.lock().iter().for_each(|regions| node.watch_other_regions(regions.reach(&process)));
+            let _ = joined.set(node);
         });
+    }
+
+    /// From now on its nodes look at other buckets too, by their places. They do so as the machine [`ABROAD`].
+    pub(crate) fn watch_other_regions(&self, place: &str, others: BTreeMap<String, Arc<SimulatedBucket>>) {
+        let regions = OtherRegions { place: place.into(), others };
+        for Started { process, node } in self.machines().filter_map(|node| self.started(node)) {
+            node.get().inspect(|node| node.watch_other_regions(regions.reach(&process)));
+        }
+        *self.regions.lock() = Some(regions);
     }
 
     /// Starts a node, and waits until it takes clients.

@@ -30,6 +30,8 @@ use crate::{
 
 /// The machine that all clients run on.
 pub const CLIENTS: usize = usize::MAX;
+/// What a bucket knows another cluster's nodes as. Tools have the numbers above.
+pub const ABROAD: usize = CLIENTS - 8;
 
 /// One direction of a connection.
 #[derive(Default)]

@@ -312,8 +312,11 @@ async fn inflict(cluster: &Cluster, fault: Fault, lasts: Duration, climate: Weat
 
 async fn strike_at(cluster: &Cluster, point: Point, lasts: Duration) {
     let trap = cluster.traps.freeze(point);
-    if let Some(node) = cluster.world.timeout(lasts.max(secs(1)), trap.sprung()).await {
-        strike(cluster, node, lasts).await;
+    match cluster.world.timeout(lasts.max(secs(1)), trap.sprung()).await {
+        Some(node) if cluster.machines().contains(&node) => strike(cluster, node, lasts).await,
+        // It has caught a tool, which sleeps meanwhile.
+        Some(_) => cluster.sleep(lasts).await,
+        None => {}
     }
 }
 

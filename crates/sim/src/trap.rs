@@ -7,7 +7,7 @@ use stores::Method;
 use tokio::sync::SetOnce;
 
 use crate::executor::Process;
-use crate::network::CLIENTS;
+use crate::network::ABROAD;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Verb {
@@ -85,6 +85,8 @@ struct Armed {
     /// If it is for one request and its copies, their keys, once they are known.
     only: Option<OnceLock<Vec<String>>>,
     lifted: Arc<SetOnce<()>>,
+    /// If it has frozen a tool, which runs on no node that could be woken.
+    tool: OnceLock<Process>,
 }
 
 /// Lifted when dropped.
@@ -100,6 +102,7 @@ impl Trap {
 impl Drop for Trap {
     fn drop(&mut self) {
         let _ = self.0.lifted.set(());
+        self.0.tool.get().inspect(|tool| tool.resume());
     }
 }
 
@@ -109,7 +112,13 @@ struct Snares(Mutex<Vec<Weak<Armed>>>);
 impl Snares {
     fn set(&self, point: Point, one_key: bool) -> Trap {
         let only = one_key.then(OnceLock::new);
-        let armed = Arc::new(Armed { point, sprung: SetOnce::new(), only, lifted: Arc::default() });
+        let armed = Arc::new(Armed {
+            point,
+            sprung: SetOnce::new(),
+            only,
+            lifted: Arc::default(),
+            tool: OnceLock::new(),
+        });
         self.0.lock().push(Arc::downgrade(&armed));
         Trap(armed)
     }
@@ -132,6 +141,8 @@ impl Snares {
 pub struct Traps {
     freezes: Snares,
     stalls: Snares,
+    /// Set where shippers run. One is frozen until its trap is lifted.
+    pub(crate) freezes_tools: OnceLock<()>,
 }
 
 impl Traps {
@@ -152,11 +163,15 @@ impl Traps {
     }
 
     pub(crate) fn freeze_if_due(&self, side: Side, event: Event, process: &Process) {
-        // Tools, such as shippers, have the last two numbers. They run on no node that could then be struck or woken.
-        for armed in self.freezes.matching(side, event).into_iter().filter(|_| event.node < CLIENTS - 1) {
+        let is_tool = event.node > ABROAD;
+        let may_freeze = event.node < ABROAD || is_tool && self.freezes_tools.get().is_some();
+        for armed in self.freezes.matching(side, event).into_iter().filter(|_| may_freeze) {
             if process.is_running() && armed.sprung.set(event.node).is_ok() {
                 tracing::info!(node = event.node, point = ?armed.point, "frozen");
                 process.pause();
+                if is_tool {
+                    let _ = armed.tool.set(process.clone());
+                }
             }
         }
     }

@@ -49,6 +49,15 @@ impl DatabaseId {
     pub const NONE: Self = Self(0);
     /// That of every [condemned] database.
     const CONDEMNED: Self = Self(u64::MAX);
+    /// That of one which a standby has [left out](left_out). From format 15, as is the next.
+    pub const LEFT_OUT: Self = Self(u64::MAX - 1);
+    /// That of one which is being sent to a standby again, until its last pages have come.
+    pub const ARRIVING: Self = Self(u64::MAX - 2);
+
+    /// Whether it stands for a database that a standby lacks.
+    pub fn is_lacking(self) -> bool {
+        self == Self::LEFT_OUT || self == Self::ARRIVING
+    }
 
     /// Reads the answer to [`Statement::identify`].
     pub fn from_answer(answer: &Answer) -> Self {
@@ -69,12 +78,26 @@ pub fn check_identity(image: &Image, name: &str, statement: &Statement) -> Resul
             "database \"{name}\" cannot be read: it was damaged, and its owner has opened it only to drop it"
         );
     }
+    if !Management::is(statement) {
+        expect_shipped(image, name)?;
+    }
     match statement.confined_to {
         None => Ok(()),
         Some(id) if id == DatabaseId::of(image) => Ok(()),
         Some(DatabaseId::NONE) => Err(created_meanwhile(name)),
         Some(_) => fail!(INSUFFICIENT_PRIVILEGE, "permission denied for database {name}"),
     }
+}
+
+/// Refuses what only stands for a database that a standby lacks.
+pub fn expect_shipped(image: &Image, name: &str) -> Result<()> {
+    if !DatabaseId::of(image).is_lacking() {
+        return Ok(());
+    }
+    let message = format!("database \"{name}\" cannot be read: it has not been shipped whole");
+    Err(SqlError::new(SqlState::CORRUPT, message).with_hint(
+        "It was damaged, or is a large copy. Until a promotion, `ship` sends it again. After one, drop it.",
+    ))
 }
 
 pub fn created_meanwhile(name: &str) -> SqlError {
@@ -117,6 +140,13 @@ pub fn condemned() -> Image {
     let mut image = Image::empty();
     create(&mut image);
     image.with_identity(DatabaseId::CONDEMNED.0)
+}
+
+/// What a standby puts in the place of a database whose changes it lacks. It can only be dropped, and its past stays.
+pub fn left_out(image: &Image) -> Image {
+    let mut image = image.truncated();
+    create(&mut image);
+    image.with_identity(DatabaseId::LEFT_OUT.0)
 }
 
 pub fn is_condemned(image: &Image) -> bool {
@@ -217,7 +247,7 @@ impl Management {
             may_create: statement.creates_database() || statement.naming.reached == Reached::Directly,
             identifies: *statement.template == *IDENTIFY,
             shares: SHARING.iter().position(|it| **it == *statement.template).map(|at| at == 1),
-            new_id: DatabaseId(statement.seed.clamp(1, u64::MAX - 1)),
+            new_id: DatabaseId(statement.seed.clamp(1, DatabaseId::ARRIVING.0 - 1)),
         })
     }
 
@@ -232,7 +262,7 @@ impl Management {
         }
         let exists = !image.is_empty() || name == ALWAYS_THERE;
         if let Some(is_shared) = self.shares {
-            if !exists || is_condemned(image) {
+            if !exists || is_condemned(image) || DatabaseId::of(image).is_lacking() {
                 fail!(UNKNOWN_DATABASE, "database \"{name}\" does not exist");
             } else if is_shared && image.is_empty() {
                 create(image);

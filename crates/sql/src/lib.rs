@@ -79,7 +79,8 @@ pub use ::syntax::{Command, Object};
 pub use account::{FREE_BYTES, NEGLIGIBLE_BYTES, Pool, Reclaim, Reservation};
 pub use answer::{Answer, Column, Description, Row};
 pub use database::{
-    ALWAYS_THERE, Copying, DatabaseId, condemned, created_meanwhile, drops_database, is_condemned,
+    ALWAYS_THERE, Copying, DatabaseId, condemned, created_meanwhile, drops_database, expect_shipped,
+    is_condemned, left_out,
 };
 pub use define::online::{Headway, Slice};
 pub use effects::Effects;

@@ -2,7 +2,10 @@
 
 use std::{
     path::Path,
-    sync::atomic::{AtomicI64, Ordering::SeqCst},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicI64, Ordering::SeqCst},
+    },
 };
 
 use anyhow::Result;
@@ -12,6 +15,10 @@ use lab::{
     cluster::{Cluster, NodeOptions, Options, Storage},
 };
 use serde_json::Value;
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+};
 
 use crate::{common::command::Run, copies::notes, support::*};
 
@@ -41,7 +48,7 @@ async fn refusal_at(cluster: &Cluster, node: usize) -> String {
 
 /// A session that names a moment, which is all that a fenced cluster lets in.
 async fn connect_as_of(cluster: &Cluster, moment: &str) -> Result<Connection> {
-    let stream = tokio::net::TcpStream::connect(cluster.node(0).sql).await?;
+    let stream = TcpStream::connect(cluster.node(0).sql).await?;
     Ok(Connection::open_with(stream, &Login::default(), Some(("bucketbound.as_of", moment))).await?)
 }
 
@@ -71,14 +78,16 @@ async fn a_standby_that_is_promoted_under_load_holds_one_moment_of_its_primary()
     until(&standby, "shipped", sql).await?;
     futures::try_join!(standby.add_node(NodeOptions::default()), standby.add_node(NodeOptions::default()))?;
 
-    let paid = AtomicI64::new(0);
+    let (paid, is_promoted) = (AtomicI64::new(0), AtomicBool::new(false));
     let pay = async |from: usize| -> Result<()> {
         let (sql, to) = (&mut connect(&primary, from % 2).await?, (from + 1) % MERCHANTS);
         let payment = format!(
             "UPDATE m{from}.t SET cents = cents - {from} - 1; UPDATE m{to}.t SET cents = cents + {from} + 1"
         );
         loop {
-            insist(sql, &payment).await?;
+            if let Err(failure) = insist(sql, &payment).await {
+                return if is_promoted.load(SeqCst) { Ok(()) } else { Err(failure.into()) };
+            }
             paid.fetch_add(1, SeqCst);
         }
     };
@@ -109,19 +118,23 @@ async fn a_standby_that_is_promoted_under_load_holds_one_moment_of_its_primary()
                 .await?
                 .contains("is a standby")
         );
-        // It would fence the primary under its clients.
-        second.kill().await;
+        is_promoted.store(true, SeqCst);
         let promoted: Value =
             serde_json::from_str(&printed(&standby, &["promote", "--force", "--json"]).await?)?;
-        anyhow::Ok(promoted["moment"].to_string().replace('"', "'"))
+        second.ended().await.exits(1).says("has been promoted as of");
+        anyhow::Ok(promoted["moment"].to_string().replace('"', ""))
     };
-    let moment = tokio::select! {
-        failed = try_join_all((0..MERCHANTS).map(pay)) => return failed.map(drop),
-        moment = story => moment?,
-    };
+    // The payments go on until the fence ends their sessions.
+    let (_, moment) = futures::try_join!(try_join_all((0..MERCHANTS).map(pay)), story)?;
 
     let (promoted, mut total) = (&mut connect(&standby, 1).await?, 0);
-    insist(sql, &format!("SET bucketbound.as_of = {moment}")).await?;
+    let ask_past =
+        async || anyhow::Ok(connect_as_of(&primary, &moment).await?.query("SELECT FROM m0.t").await?);
+    eventually("the old primary shows its past", async || {
+        Ok(refusal_at(&primary, 0).await.contains("57P03") && ask_past().await.is_ok())
+    })
+    .await?;
+    let sql = &mut connect_as_of(&primary, &moment).await?;
     for query in (0..MERCHANTS).map(|m| format!("SELECT cents FROM m{m}.t")) {
         let cents = ask(promoted, &query).await;
         assert_eq!(cents, ask(sql, &query).await);
@@ -163,6 +176,8 @@ async fn a_standby_without_nodes_is_promoted_and_its_first_node_applies_what_was
 
     assert!(!printed(&standby, &["verify"]).await?.contains("not ours"));
     assert!(printed(&standby, &["promote", "--force"]).await?.contains("Start nodes on it"));
+    let file = dir.path().join("shop.sqlite").display().to_string();
+    assert!(complaint(&standby, &["export", "shop", "--output", &file]).await?.contains("has yet to apply"));
     standby.add_node(NodeOptions::default()).await?;
     let is_primary =
         async || anyhow::Ok(ask(&mut connect(&standby, 0).await?, "SELECT pg_is_in_recovery()").await == "f");
@@ -276,6 +291,137 @@ async fn a_drill_leaves_the_primary_alone_and_a_fence_moves_it_there_and_back() 
         node.kill().await;
     }
     assert!(!printed(&primary, &["verify"]).await?.contains("not ours"));
+    Ok(())
+}
+
+/// The way between the regions. A shipper that uses it notes it as the endpoint of both buckets, so all others use it too.
+struct Link {
+    endpoint: String,
+    is_cut: Arc<AtomicBool>,
+}
+
+impl Link {
+    async fn to(cluster: &Cluster) -> Result<Self> {
+        let server = cluster.variables("shipper")["AWS_ENDPOINT_URL"].replace("http://", "");
+        let (listener, is_cut) = (TcpListener::bind("127.0.0.1:0").await?, Arc::<AtomicBool>::default());
+        let link = Self { endpoint: format!("http://{}", listener.local_addr()?), is_cut: is_cut.clone() };
+        tokio::spawn(async move {
+            while let Ok((mut near, _)) = listener.accept().await {
+                let (server, is_cut) = (server.clone(), is_cut.clone());
+                tokio::spawn(async move {
+                    let carry =
+                        async { copy_bidirectional(&mut near, &mut TcpStream::connect(server).await?).await };
+                    let cut = async {
+                        while !is_cut.load(SeqCst) {
+                            tokio::time::sleep(SECOND / 100).await;
+                        }
+                    };
+                    tokio::select! { biased; () = cut => {}, _ = carry => {} }
+                });
+            }
+        });
+        Ok(link)
+    }
+
+    /// Seeds a standby, whose shipper then dies.
+    async fn seed(&self, primary: &Cluster, standby: &Cluster) -> Result<()> {
+        let mut ship = tokio::process::Command::new(BINARY);
+        ship.args(["ship", "--additional", "--bucket", &primary.location(), "--to", &standby.location()]);
+        let shipper =
+            Run::start(ship.envs(primary.variables("shipper")).env("AWS_ENDPOINT_URL", &self.endpoint));
+        until(standby, "shipped", &mut connect(primary, 0).await?).await?;
+        shipper.kill().await;
+        Ok(())
+    }
+}
+
+/// It cannot tell a standby that has been promoted from one that is dead, and must not wait for that.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "both clusters take writes")]
+async fn known_bug_a_primary_that_is_cut_off_takes_writes_beside_its_successor() {
+    let writes = async {
+        let (dir, standby_dir) = (tempfile::tempdir()?, tempfile::tempdir()?);
+        let primary = Cluster::start(without_latency(dir.path(), 1)).await?;
+        let (standby, link) =
+            (beside(&primary, STANDBY, standby_dir.path()).await?, Link::to(&primary).await?);
+        link.seed(&primary, &standby).await?;
+        link.is_cut.store(true, SeqCst);
+        standby.add_node(NodeOptions::default()).await?;
+        printed(&standby, &["promote", "--force"]).await?;
+        insist(&mut connect(&standby, 0).await?, "CREATE DATABASE shop").await?;
+        tokio::time::sleep(10 * SECOND).await;
+        let write =
+            async { anyhow::Ok(insist(&mut connect(&primary, 0).await?, "CREATE DATABASE shop").await?) };
+        anyhow::Ok(write.await.is_ok())
+    };
+    assert!(!writes.await.unwrap(), "both clusters take writes");
+}
+
+/// The manual's command names no primary, and the regions are apart at first.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_forced_promotion_fences_the_primary_without_a_shipper_and_no_other_standby_follows() -> Result<()>
+{
+    const OTHER: &str = "s3://bucketbound/other";
+    let dirs = [(); 3].map(|()| tempfile::tempdir().expect("there is a temporary folder"));
+    let primary = Cluster::start(without_latency(dirs[0].path(), 1)).await?;
+    let (standby, other) =
+        (beside(&primary, STANDBY, dirs[1].path()).await?, beside(&primary, OTHER, dirs[2].path()).await?);
+    let link = Link::to(&primary).await?;
+    futures::try_join!(link.seed(&primary, &standby), link.seed(&primary, &other))?;
+    link.is_cut.store(true, SeqCst);
+    standby.add_node(NodeOptions::default()).await?;
+    assert!(printed(&standby, &["promote", "--force"]).await?.contains("NOT FENCED"));
+    assert!(printed(&standby, &["status"]).await?.contains("NOT FENCED"));
+
+    link.is_cut.store(false, SeqCst);
+    let is_fenced = async || Ok(!printed(&standby, &["status"]).await?.contains("NOT FENCED"));
+    eventually("a node fences the old primary", is_fenced).await?;
+    primary.node(0).kill().await;
+    primary.node(0).restart(lab::cluster::Cache::Empty).await?;
+    assert!(refusal_at(&primary, 0).await.contains("57P03"));
+    for flags in [&["promote", "--force"][..], &["promote", "--fence", &primary.location()]] {
+        let said = complaint(&other, flags).await?;
+        assert!(said.contains("one successor") && said.contains(STANDBY), "{said}");
+    }
+    assert!(complaint(&primary, &["ship", "--to", OTHER]).await?.contains("one successor"));
+    let status = printed(&other, &["status"]).await?;
+    assert!(status.contains("of no more use") && !status.contains("It has been promoted"), "{status}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shipper_ends_when_its_source_has_a_new_key_and_the_next_goes_on() -> Result<()> {
+    let (dir, standby_dir) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let primary = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let (standby, shipper) = (beside(&primary, STANDBY, standby_dir.path()).await?, ship(&primary));
+    until(&standby, "shipped", &mut connect(&primary, 0).await?).await?;
+    primary.node(0).kill().await;
+    bucket_of(&primary)?.delete(vec!["cluster/key".into()]).await;
+    primary.node(0).restart(lab::cluster::Cache::Kept).await?;
+    shipper.ended().await.exits(1).says("has a new key");
+    let _shipper = ship(&primary);
+    until(&standby, "shipped", &mut connect(&primary, 0).await?).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_window_is_named_by_verify_and_the_promotion() -> Result<()> {
+    let (dir, standby_dir) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let primary = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let standby = beside(&primary, STANDBY, standby_dir.path()).await?;
+    printed(&primary, &["backup", "--to", STANDBY]).await?;
+    assert!(complaint(&standby, &["upgrade", "--finish"]).await?.contains("it holds a backup"));
+    let (shipper, bucket) = (ship(&primary), bucket_of(&standby)?);
+    let windows = async || bucket.list("cluster/standby/window/", None).await;
+    eventually("three windows are shipped", async || Ok(windows().await.len() >= 3)).await?;
+    shipper.kill().await;
+    let lost = windows().await.swap_remove(1).key;
+    bucket.delete(vec![lost.clone()]).await;
+    let verified = command(&standby, &["verify"]).await?;
+    assert!(!verified.status.success() && String::from_utf8(verified.stdout)?.contains(&lost));
+    standby.add_node(NodeOptions::default()).await?;
+    assert!(complaint(&standby, &["promote", "--fence", &primary.location()]).await?.contains(&lost));
+    insist(&mut connect(&primary, 0).await?, "CREATE DATABASE shop").await?;
+    assert!(complaint(&standby, &["promote", "--force"]).await?.contains(&lost));
     Ok(())
 }
 

@@ -226,6 +226,12 @@ impl<B: Backend> Session<'_, B> {
             if own < window.commits.len()
                 || window.identity.is_some_and(|identity| identity != stream.slot.identity)
             {
+                let next = window.commits.get(own).map(|commit| commit.identity).or(window.identity);
+                if own == 0 && next.is_some_and(sql::DatabaseId::is_lacking) {
+                    return Err(crate::slot_is_lost(
+                        "Some of its database's changes were not shipped to this cluster.",
+                    ));
+                }
                 window.commits.truncate(own);
                 let Some(last) = window.commits.last() else {
                     fail!(UNKNOWN_DATABASE, "the slot's database has been dropped")

@@ -1,18 +1,21 @@
 //! A standby beside the rig's cluster. It has faults of its own, and is promoted while the clients run.
 //!
 //! It must then hold every database as the primary did at the promotion's moment. After a fence the clients move there, and their
-//! one history is read back there. After a forced promotion they stay, since their history has more than the standby was sent.
+//! one history is read back there. After a forced promotion their history has more than the standby was sent, so the fence is undone.
 
 mod contents;
 
 use std::{
     cell::Cell,
     net::SocketAddr,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
+use bucket::Bucket;
 use futures::future::{join_all, try_join_all};
+use host::Host;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tokio::time::{sleep, timeout};
@@ -29,6 +32,8 @@ use crate::{
 pub const LEAST_RETENTION: Duration = Duration::from_secs(600);
 /// For so long after the promotion, clients try both clusters.
 const OVERLAP: Duration = Duration::from_secs(10);
+/// After a forced promotion.
+const FENCED_WITHIN: Duration = Duration::from_secs(10);
 /// For a shipper or a promotion, once nothing is harmed.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -146,7 +151,7 @@ impl Regions {
         Ok((history, [crashes, self.crashes.into_inner()].concat()))
     }
 
-    /// The shipper is lost soon after one of the primary's nodes, and the others serve on until it is back. Returns likewise.
+    /// The shipper is lost soon after one of the primary's nodes, and the others serve on until they are fenced. Returns likewise.
     pub async fn force(self, rig: &Rig, random: &mut StdRng) -> Result<(History, Vec<String>)> {
         let (primary, standby) = (&rig.cluster, &self.standby.cluster);
         let (access, shipped) = (Access::of(primary).await?, self.until_all_is_shipped(rig).await?);
@@ -158,6 +163,7 @@ impl Regions {
         };
         tokio::join!(cut, load(primary)).0?;
         let (node, down_for) = (standby.node(random.random_range(rig.nodes())), seconds(random, 0.0, 4.0));
+        let promoted_from = rig.workload.now();
         let (promotion, ..) = tokio::try_join!(
             self.standby.promote_by_force(),
             self.replace(&node, down_for, Cache::Empty),
@@ -165,28 +171,32 @@ impl Regions {
         )?;
         let moment = promotion.moment()?;
         ensure!(moment >= shipped, "it is promoted as of {moment}, though {shipped} had been shipped");
-        insist(standby, "postgres", None, "CREATE TABLE IF NOT EXISTS promoted (n int)").await?;
-        self.replace_all().await?;
-        expect_equal(primary, moment, standby, None).await?;
-        access.expect_at(standby).await?;
-
-        let (history, crashes) = rig.finish().await?;
-        self.standby.revive_shipper().await?;
-        tokio::try_join!(
-            async { timeout(PATIENCE, self.standby.shipper_ends()).await? },
-            rig.revive_all(Cache::Kept)
-        )?;
+        sleep(FENCED_WITHIN).await;
         for address in primary.sql_addresses() {
             let write = async {
                 let mut connection = Connection::connect(&address.to_string(), &Login::default()).await?;
                 connection.query("UPDATE d0.accounts SET cents = cents + 1").await
             };
-            ensure!(
-                write.await.is_err(),
-                "the old primary takes writes, though `ship` has met the promotion"
-            );
+            ensure!(write.await.is_err(), "the old primary takes writes, though both buckets can be reached");
         }
+        insist(standby, "postgres", None, "CREATE TABLE IF NOT EXISTS promoted (n int)").await?;
+        self.replace_all().await?;
+        expect_equal(primary, moment, standby, None).await?;
+        access.expect_at(standby).await?;
+
+        self.standby.revive_shipper().await?;
+        timeout(PATIENCE, self.standby.shipper_ends()).await??;
         standby.stop().await;
+
+        // As the manual says to undo a fence.
+        join_all(rig.nodes().map(|node| rig.kill(node))).await;
+        let bucket = Bucket::new(Host::real(), Arc::new(primary.store()?));
+        for prefix in ["nodes/retired-", "cluster/standbys/"] {
+            bucket.delete(bucket.list(prefix, None).await.into_iter().map(|it| it.key).collect()).await;
+        }
+        rig.revive_all(Cache::Kept).await?;
+        rig.excuse(promoted_from);
+        let (history, crashes) = rig.finish().await?;
         Ok((history, [crashes, self.crashes.into_inner()].concat()))
     }
 

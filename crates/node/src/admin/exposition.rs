@@ -84,6 +84,10 @@ impl Incarnation {
             log_lag_seconds, "How long the oldest log write has been in flight" => seconds(status.log_lag_ms);
             standby_lag_seconds, "The age of the moment that a standby holds. One of its nodes says so, and the others say 0"
                 => ConstGauge::new(self.follower.lag().as_secs_f64());
+            standby_lacking_databases, "Databases that a standby cannot serve, as they have not been shipped whole. One of its nodes says so"
+                => ConstGauge::new(shared.alarms.lacking_databases.load(Relaxed));
+            old_primary_unfenced, "Whether this cluster has been promoted, and its old primary may still take writes. One node says so"
+                => ConstGauge::new(u32::from(shared.alarms.has_unfenced_primary.load(Relaxed)));
             fences, "Times that this node lost all its leases" => metrics.fences.clone();
             takeovers, "Databases that this node became the owner of" => metrics.takeovers.clone();
             forced_decisions, "Decisions that this node went to the bucket for"

@@ -8,14 +8,14 @@ use pages::{CacheConfig, Head, Image, PageError, PageStore};
 use parking_lot::Mutex;
 use protocol::{
     Alone, Clock, Damage, Decisions, Directory, Epoch, GroupId, IncarnationId, LogRecovery, Rebuild, Record,
-    Resolver, ShardId, Succession, Timestamp, Version, keys,
+    Resolver, ShardId, Succession, Timestamp, Version, keys, lacks::Lack,
 };
 use stores::Rehearsal;
 use tokio::sync::OnceCell;
 use tracing::Instrument;
 
 use super::backup::{BackupError, Target, Unserved};
-use crate::shard::storage::{Snapshotted, trouble};
+use crate::shard::storage::{Snapshotted, last_stamp, trouble};
 
 /// Pages are read once and in order, so this is mostly for indexes.
 const CACHE_BYTES: usize = 256 << 20;
@@ -31,6 +31,8 @@ pub struct Inspector {
     backup: Target,
     /// If this has any, they are all the bucket's databases.
     unserved: Unserved,
+    /// What a standby lacks.
+    lacks: Vec<Lack>,
     /// The lease that each group's next owner would create.
     leases: Mutex<Map<GroupId, Arc<OnceCell<NextLease>>>>,
     /// What we seal here is sealed in memory only.
@@ -56,6 +58,7 @@ impl Inspector {
             ),
             backup: Target::new(host, &bucket),
             unserved: Unserved::new(),
+            lacks: Vec::new(),
             leases: Mutex::default(),
             bucket,
             resolver,
@@ -65,7 +68,8 @@ impl Inspector {
     /// For a bucket that may hold a backup whose run was killed after its commit. Each of that backup's databases is
     /// installed, in memory, when it is recovered.
     pub async fn finishing_backup(self) -> Result<Self, BackupError> {
-        Ok(Self { unserved: self.backup.unserved().await?, ..self })
+        let (unserved, lacks) = futures::join!(self.backup.unserved(), Lack::all(&self.bucket));
+        Ok(Self { unserved: unserved?, lacks, ..self })
     }
 
     /// The names in a backup that no node has served. No directory has them yet.
@@ -102,8 +106,10 @@ impl Inspector {
         let rebuild = Rebuild { bucket, recovery, snapshots, peers: &Alone, shard, epoch: Epoch(u64::MAX) };
         let rebuilt = async { rebuild.run(&self.record_of(shard).await?, None).await };
         let rebuilt = rebuilt.instrument(tracing::info_span!("in_memory_only")).await?;
+        Lack::check(self.lacks.iter().filter(|it| it.shard == *shard), last_stamp(&rebuilt))?;
         let (archive, mut image) = rebuilt.snapshot.state;
         rebuilt.changes.iter().try_for_each(|change| archive.staging().apply(&mut image, &change.delta))?;
+        expect_shipped(shard, &image)?;
         Ok((image, rebuilt.version))
     }
 
@@ -153,6 +159,12 @@ impl Inspector {
 
     /// A snapshot, without what logs add to it.
     pub async fn snapshot(&self, shard: &ShardId, head: Head) -> Result<Image, PageError> {
-        Ok(self.pages.open_at(&keys::shard(shard), Some(head), u64::MAX).await?.1)
+        let image = self.pages.open_at(&keys::shard(shard), Some(head), u64::MAX).await?.1;
+        expect_shipped(shard, &image)?;
+        Ok(image)
     }
+}
+
+fn expect_shipped(shard: &ShardId, image: &Image) -> Result<(), Corrupt> {
+    sql::expect_shipped(image, &shard.0).map_err(|error| Corrupt::new(&keys::shard(shard), error.message))
 }

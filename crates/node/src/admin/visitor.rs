@@ -304,6 +304,7 @@ mod tests {
             front,
             tuning,
             is_standby: false,
+            has_been_standby: false,
         };
         let node = crate::Node::start(host.clone(), bucket.clone(), Arc::new(network), config).await;
         let (ours, theirs) = tokio::io::duplex(64 << 10);

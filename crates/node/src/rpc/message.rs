@@ -583,6 +583,8 @@ pub enum Reply {
     Provisional(Results, Anchor),
     /// From format 15.
     Slice(Box<Shipment>),
+    /// A standby has only a stand-in for the database, for this reason. From format 15.
+    LeftOut(String),
 }
 
 impl Reply {

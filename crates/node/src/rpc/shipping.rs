@@ -77,6 +77,16 @@ pub struct Shipped {
     pub delta: Blob,
 }
 
+impl Shipped {
+    pub fn begins_mending(&self) -> bool {
+        matches!(self.follows, Follows::Mending { pages_before: 0, .. })
+    }
+
+    pub fn gap(stamp: Timestamp, why: impl ToString) -> Self {
+        Self { follows: Follows::Gap, stamp, delta: Blob::Inline(why.to_string().into()) }
+    }
+}
+
 /// The version that a change was made for.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Follows {
@@ -84,6 +94,10 @@ pub enum Follows {
     Change(Timestamp),
     /// The pieces of a copy share a stamp. The last one left the file with so many pages.
     Piece(u32),
+    /// Any. The database's changes cannot be had from here on, and the delta says why. From format 15, as is the next.
+    Gap,
+    /// A piece of a database that is [sent again](crate::shipping::mending) as of the stamp. It leaves a whole one as it is.
+    Mending { pages_before: u32, is_last: bool },
 }
 
 /// Bytes that have objects of their own in the standby's bucket, if they are many.

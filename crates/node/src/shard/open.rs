@@ -9,7 +9,7 @@ use pages::{Archive, Image};
 use parking_lot::RwLock;
 use protocol::{
     Arrival, Durability, GroupId, History, IncarnationId, Log, Rebuild, Rebuilt, Record, ShardId, Timestamp,
-    Version,
+    Version, lacks::Lack,
 };
 use tokio::sync::{Notify, SetOnce};
 use values::SqlState;
@@ -23,7 +23,7 @@ use super::{
     row_locks::RowLocks,
     snapshots::Snapshotter,
     state::{Shard, database_in},
-    storage::Snapshotted,
+    storage::{Snapshotted, last_stamp},
 };
 use crate::{
     budget::{NAME_BYTES, OPEN_SHARD_BYTES},
@@ -334,7 +334,15 @@ impl Shards {
         let rebuild =
             Rebuild { bucket, recovery, snapshots, peers: &*self.recovery, shard: id, epoch: group.epoch };
         let Expected { head_start, rates } = self.head_starts.take(id).await;
-        let rebuilt = match rebuild.run(&record, head_start).await {
+        let mut rebuilt = rebuild.run(&record, head_start).await;
+        if self.shared.config.has_been_standby
+            && let Ok(found) = &rebuilt
+            && let Err(lack) =
+                Lack::check(&Box::pin(self.shared.lacks_of(id, bucket)).await, last_stamp(found))
+        {
+            rebuilt = Err(lack.into());
+        }
+        let rebuilt = match rebuilt {
             Ok(rebuilt) => rebuilt,
             Err(trouble) => {
                 // A later owner may have deleted that object.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use bucket::{Bucket, Listed, envelope};
 use bytes::Bytes;
 use pages::{Archive, Head, Image, PackName, PageError, PageStore, SnapshotName, Spot};
-use protocol::{Damage, Epoch, Opened, Record, ShardId, SnapshotId, Snapshots, Version, keys};
+use protocol::{
+    Damage, Epoch, Opened, Rebuilt, Record, ShardId, SnapshotId, Snapshots, Timestamp, Version, keys,
+};
 
 /// The page store's snapshots, as recovery sees them. Each is published with its version as its note.
 pub struct Snapshotted<'a>(pub &'a Arc<PageStore>);
@@ -67,6 +69,11 @@ impl Snapshots for Snapshotted<'_> {
             false => Ok(pages::without_rows(logged)),
         }
     }
+}
+
+/// That of the shard's last change.
+pub fn last_stamp(Rebuilt { snapshot, changes, .. }: &Rebuilt<(Archive, Image)>) -> Timestamp {
+    changes.iter().map(|change| change.stamp).fold(Timestamp(snapshot.state.0.past().stamp()), Ord::max)
 }
 
 pub fn trouble(error: PageError) -> Damage {

@@ -75,7 +75,8 @@ impl Writer {
             self.log.hurry();
         }
         // A prepare was checked when it took the lock. To refuse it now would abort what stands on its other parts.
-        if prepare.is_none() {
+        let leaves_out = sql::DatabaseId::of(&image) == sql::DatabaseId::LEFT_OUT;
+        if prepare.is_none() && !leaves_out {
             shard.state.lock().check_damage(&image, &delta)?;
         }
         self.shared.expect_in_service()?;
@@ -114,8 +115,10 @@ impl Writer {
             Some(notified) => self.notifier.append(shard, part, notified, own_outcome, append)?,
             None => append()?,
         };
-        if changes_existence {
+        if changes_existence || leaves_out {
             state.damage = None;
+        }
+        if changes_existence {
             state.changes_of_existence += 1;
             shard.group.end_edition();
             state.existence_changed_at = state.history.tip().stamp;

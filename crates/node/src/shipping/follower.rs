@@ -8,7 +8,10 @@ use front::Cancel;
 use futures::{StreamExt, TryStreamExt, future::OptionFuture, stream};
 use host::{Host, TICK};
 use parking_lot::Mutex;
-use protocol::{IncarnationId, Members, ShardId, Timestamp};
+use protocol::{
+    IncarnationId, Members, ShardId, Timestamp,
+    lacks::{Kind, Lack},
+};
 
 use super::{
     applied::Applied,
@@ -18,9 +21,9 @@ use crate::{
     admin::backup::{BackupError, Target},
     cluster::routes::Router,
     rpc::{
-        message::Task,
+        message::{Reply, Task},
         refusal::{Cause, Refusal},
-        shipping::Shipped,
+        shipping::{Follows, Shipped, has_format_15},
     },
     shared::{Context, Shared},
     times::LONGEST_OUTAGE,
@@ -103,11 +106,22 @@ impl Follower {
     /// Returns once the final window has been applied, and the bucket says so.
     async fn follow(&self, target: &Target) -> Result<Timestamp, BackupError> {
         let Some(windows) = target.windows().await? else { return target.until_promoted(LOOK_EVERY).await };
+        let mut knows_retention = false;
         loop {
             while !self.is_first_in_line() {
                 self.host.sleep(TICK).await;
+                knows_retention = false;
             }
-            let Backlog { applied, waiting } = windows.backlog().await?;
+            if !std::mem::replace(&mut knows_retention, true) {
+                self.shared.retention.newest().await?;
+            }
+            let backlog = windows.backlog().await;
+            if backlog.is_err() {
+                // The lag must show, though we may never have applied anything.
+                *self.applied.lock() =
+                    Some(windows.mark(None).await.map_or(windows.seeded_at(), |it| it.through));
+            }
+            let Backlog { applied, waiting } = backlog?;
             *self.applied.lock() = Some(applied.through);
             if applied.is_final {
                 futures::join!(
@@ -121,7 +135,9 @@ impl Follower {
                 self.await_window(&windows, applied.number).await;
                 continue;
             };
-            if last.retention != applied.retention {
+            // A follower may have stored another, and died before it had marked that window.
+            let kept = self.shared.retention.known().period;
+            if [kept, applied.retention] != [last.retention; 2] {
                 self.shared.retention.set_period(Some(last.retention)).await?;
             }
             if let Err(error) = self.apply(&windows, &waiting).await {
@@ -155,24 +171,100 @@ impl Follower {
     async fn apply(&self, windows: &Windows, waiting: &[Window]) -> Result<(), BackupError> {
         let mut runs = Runs::new();
         for batch in windows.batches(waiting) {
-            let (next, sent) = futures::join!(batch, self.send_all(runs));
+            let (next, sent) = futures::join!(batch, self.send_all(windows, runs));
             runs = sent.and(Ok(next?))?;
         }
-        self.send_all(runs).await
+        self.send_all(windows, runs).await
     }
 
-    async fn send_all(&self, runs: Runs) -> Result<(), BackupError> {
-        let sends = stream::iter(runs).map(|(shard, run)| self.send(shard, run.into()));
+    async fn send_all(&self, windows: &Windows, runs: Runs) -> Result<(), BackupError> {
+        let sends = stream::iter(runs).map(|(shard, run)| self.apply_run(windows, shard, run.into()));
         let sent = sends.buffer_unordered(SHARDS_AT_ONCE).try_collect().await;
         sent.map_err(|refusal| BackupError::Source(refusal.into_error().message))
     }
 
+    /// A database that cannot take its changes is noted as lacking them, so that the others go on.
+    async fn apply_run(&self, windows: &Windows, shard: ShardId, run: Arc<[Shipped]>) -> Result<(), Refusal> {
+        let Some(through) = run.last().map(|it| it.stamp) else { return Ok(()) };
+        let run = if run.iter().any(Shipped::begins_mending) {
+            Box::pin(self.unseating(&shard, &run)).await
+        } else {
+            run
+        };
+        let (kind, why) = loop {
+            match self.send(&shard, Task::Apply(run.clone())).await {
+                Ok(Reply::LeftOut(why)) => break (Kind::LeftOut, why),
+                Ok(_) => return self.end_mending(&shard, &run).await,
+                Err(damage) if damage.is_damage() && has_format_15() => {
+                    // What the standby has of it is given up only for another copy.
+                    let first = run.iter().rfind(|it| it.begins_mending());
+                    let give_up = first.map(|first| Box::pin(self.give_up(windows, &shard, first.stamp)));
+                    if OptionFuture::from(give_up).await.transpose()? != Some(true) {
+                        break (Kind::Closed, damage.into_error().message);
+                    }
+                }
+                Err(refusal) => return Err(refusal),
+            }
+        };
+        if Box::pin(Lack { shard: shard.clone(), through, kind }.store(&self.bucket)).await {
+            tracing::error!(%shard, why, "the standby goes on without a database, until `ship` can send it again");
+        }
+        if kind == Kind::Closed {
+            // An owner may have opened it just before the note. That one then appends the changes, or a stand-in.
+            self.send(&shard, Task::Apply(run))
+                .await
+                .map(drop)
+                .or_else(|it| it.is_damage().then_some(()).ok_or(it))?;
+        }
+        Ok(())
+    }
+
+    /// An owner keeps a database that seems whole. So while that is noted as unsound, a gap goes before its image.
+    /// A shipper could not put that there, since a rival's image may have mended it by the time that its own comes.
+    async fn unseating(&self, shard: &ShardId, run: &[Shipped]) -> Arc<[Shipped]> {
+        let (notes, mut run) = (Lack::of(&self.bucket, shard).await, run.to_vec());
+        let is_due = |it: &Shipped| {
+            it.begins_mending()
+                && notes.iter().any(|note| note.kind == Kind::Unsound && note.through <= it.stamp)
+        };
+        if let Some(first) = run.iter().position(is_due) {
+            run.insert(first, Shipped::gap(run[first].stamp, "the standby's copy is damaged"));
+        }
+        run.into()
+    }
+
+    /// For an image of this moment. Returns false if a rival has applied later windows, or not even a stand-in can be opened.
+    async fn give_up(&self, windows: &Windows, shard: &ShardId, moment: Timestamp) -> Result<bool, Refusal> {
+        if !windows.mark(None).await.is_ok_and(|mark| mark.through <= moment) {
+            return Ok(false);
+        }
+        match self.send(shard, Task::OpenToDrop).await {
+            Err(damage) if damage.is_damage() => Ok(false),
+            opened => opened.map(|_| true),
+        }
+    }
+
+    /// Forgets that a database was lacking, if this run has made it whole.
+    async fn end_mending(&self, shard: &ShardId, run: &[Shipped]) -> Result<(), Refusal> {
+        let Some(last) = run.iter().rfind(|it| matches!(it.follows, Follows::Mending { is_last: true, .. }))
+        else {
+            return Ok(());
+        };
+        // Its next owner must need no object of the damaged one.
+        match Box::pin(self.send(shard, Task::SecureDrop)).await {
+            Err(damage) if damage.is_damage() => return Ok(()),
+            secured => secured?,
+        };
+        Box::pin(Lack::forget(&self.bucket, shard, last.stamp)).await;
+        Ok(())
+    }
+
     /// An owner passes over what it has, so any try may be repeated.
-    async fn send(&self, shard: ShardId, run: Arc<[Shipped]>) -> Result<(), Refusal> {
+    async fn send(&self, shard: &ShardId, task: Task) -> Result<Reply, Refusal> {
         let (began, cancel) = (self.host.now(), Cancel::default());
         loop {
-            match self.router.ask_owner(&shard, Task::Apply(run.clone()), true, &cancel).await {
-                Ok(_) => return Ok(()),
+            match self.router.ask_owner(shard, task.clone(), true, &cancel).await {
+                Ok((_, reply)) => return Ok(reply),
                 Err(refusal @ Refusal::Failed(_)) => return Err(refusal),
                 Err(Refusal::Retry(Cause::Overloaded, _)) => {}
                 Err(refusal) if self.host.now() - began > LONGEST_OUTAGE => return Err(refusal),

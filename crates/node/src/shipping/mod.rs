@@ -11,12 +11,18 @@
 //!
 //! > **Only a window that is stored under its number counts, and clients write only once the last has been applied.**
 //!
-//! A promotion then [retires](succession) the primary, at once or as soon as a shipper can reach it. `models/standby.py` checks all this.
+//! A promotion then [retires](succession) the primary, at once in a [`handover`], or else as soon as a shipper or a
+//! node's [`warden`] reaches both buckets. A damaged database is left out, and is sent again by [`mending`]. `models/standby.py` checks all this.
 
 pub mod applied;
 pub mod applier;
+mod detaching;
 pub mod follower;
+pub mod handover;
+pub mod mending;
 mod plan;
+pub mod read_back;
 pub mod shipper;
 pub mod succession;
+pub mod warden;
 pub mod windows;

@@ -3,22 +3,33 @@
 //! It keeps nothing that the standby's bucket does not say, so it may be killed anywhere. Of several, one works while the others
 //! watch.
 
-use std::{convert::Infallible, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    time::Duration,
+};
 
-use bucket::envelope::Corrupt;
+use bucket::{Class, FORMAT_KEY, envelope};
 use futures::{StreamExt, TryStreamExt, stream};
-use pages::{Detached, Logged, PAGE_SIZE, PageError};
-use protocol::{ShardId, Timestamp, keys, retirement};
-use tokio::sync::{Semaphore, mpsc};
+use pages::PageError;
+use protocol::{
+    Timestamp,
+    lacks::Lack,
+    pairing::Address,
+    upgrade::{self, Unsealed},
+};
+use tokio::sync::mpsc;
 
 use super::{
+    detaching::{Copies, Detacher, Doubts, Stored},
+    mending::Mender,
     plan::{Outcome, Plan},
-    succession::Purpose,
-    windows::{POLL_FOR_WINDOW, Runs, Window, Windows},
+    succession::{Purpose, Succession},
+    windows::{Window, Windows},
 };
 use crate::{
     admin::backup::{Backup, BackupError, Standing},
-    rpc::shipping::{Blob, Follows, Shipment, Shipped, Slice},
+    rpc::shipping::{Shipment, Slice},
 };
 
 /// From the start of one window that reaches the present to the next. Each costs the primary a PUT, two LISTs, and a log write at
@@ -27,16 +38,14 @@ const PAUSE: Duration = Duration::from_millis(500);
 const PAUSE_IF_EMPTY: Duration = Duration::from_secs(1);
 /// A shipper that works stores a window more often than this.
 const RIVAL_PATIENCE: Duration = Duration::from_secs(2);
-/// Staged changes and pieces of copies that are in memory at once.
-const LARGE_AT_ONCE: usize = 16;
-/// Of a copy, and about as many in a slice.
-const PARTS_IN_A_PIECE: usize = 4;
+/// About so many make a slice.
+const PARTS_IN_A_SLICE: usize = 4;
 
 /// A window that has yet to be created.
 struct Fetched {
     /// With those changes that are not stored yet.
     shipment: Shipment,
-    stored: Vec<Blob>,
+    stored: Stored,
     /// Of all its changes, as they were logged.
     bytes: usize,
 }
@@ -45,10 +54,16 @@ pub struct Shipper {
     pub backup: Backup,
     /// The size of the objects in which a large window, change or copy is stored.
     pub part_bytes: usize,
+    /// No smaller copy is left out of its window. It would be late only if all else were.
+    pub large_copy_bytes: usize,
 }
 
 impl Shipper {
     pub const PART_BYTES: usize = 2 << 20;
+
+    pub fn new(backup: Backup) -> Self {
+        Self { backup, part_bytes: Self::PART_BYTES, large_copy_bytes: 32 << 20 }
+    }
 
     /// Makes the target a standby, unless it is one. It has been [reserved](crate::Target::reserve).
     pub async fn seed(&self, purpose: Purpose, progress: impl Fn(u64, u64)) -> Result<(), BackupError> {
@@ -68,46 +83,18 @@ impl Shipper {
         Ok(())
     }
 
-    /// Retires the primary, and promotes the standby with all that it had acknowledged. The caller has checked that the
-    /// standby [is to replace it](crate::Target::expect_to_replace). This may be cut short anywhere, and done again.
-    ///
-    /// Returns the promotion's moment, and whether that is known to lack nothing. It is not if a rival has promoted first.
-    pub async fn hand_over(&self) -> Result<(Timestamp, bool), BackupError> {
-        let Backup { host, source, target, .. } = &self.backup;
-        // The primary serves on until the standby has shown that it can take over.
-        let shipped = self.catch_up().await?;
-        while let Some(windows) = target.windows().await?
-            && windows.backlog().await?.applied.through < shipped
-        {
-            host.sleep(POLL_FOR_WINDOW).await;
-        }
-        retirement::retire(host, &source.bucket, shipped).await;
-        let (last, _) = source.present().await?;
-        self.ship_through(last).await?;
-        let moment = match target.windows().await? {
-            Some(windows) => windows.close(Some(last)).await?.through,
-            None => target.promote().await?,
-        };
-        Ok((moment, moment >= last))
-    }
-
-    async fn catch_up(&self) -> Result<Timestamp, BackupError> {
-        self.ship_through(self.backup.source.present().await?.0).await
-    }
-
-    /// Returns a moment that has been shipped. It is an earlier one only if the standby has been promoted.
-    async fn ship_through(&self, moment: Timestamp) -> Result<Timestamp, BackupError> {
-        let Some(windows) = self.backup.target.windows().await? else { return self.run().await };
-        let arrived = async {
-            while windows.newest().await?.through < moment {
-                self.backup.host.sleep(POLL_FOR_WINDOW).await;
-            }
-            Ok(moment)
-        };
+    /// As [`Shipper::run`], for a standby that has been registered. It fails if another has become the source's successor.
+    pub async fn run_as(
+        &self,
+        succession: Succession<'_>,
+        purpose: Purpose,
+        addresses: [Address; 2],
+    ) -> Result<Timestamp, BackupError> {
         tokio::select! {
             biased;
-            arrived = arrived => arrived,
             promoted = self.run() => promoted,
+            // It may have been promoted too, and must then be stopped.
+            beaten = succession.keep_paired(purpose, addresses) => self.backup.target.promoted_as_of().await?.ok_or(beaten),
         }
     }
 
@@ -117,24 +104,72 @@ impl Shipper {
         let Some(windows) = target.windows().await? else {
             return target.promoted_as_of().await?.ok_or(BackupError::NoStandby);
         };
-        let mut seen = None;
+        let (mut seen, doubts) = (None, Doubts::default());
         loop {
-            let last = windows.newest().await?;
+            let (last, lacks, raised) =
+                futures::join!(windows.newest_to_follow(), Lack::all(&target.bucket), self.raise_standby());
+            let last = last?;
             if last.is_final {
                 windows.tidy().await;
                 return Ok(last.through);
             }
             // The primary would do the work of every window twice.
             let has_rival = seen.replace(last.number).is_some_and(|seen| seen != last.number);
-            if has_rival {
+            if has_rival || !raised? {
                 host.sleep(RIVAL_PATIENCE).await;
                 continue;
             }
+            let sizes = [self.part_bytes, self.large_copy_bytes];
+            let detacher = &Detacher::new(&self.backup.source, &windows.blobs, sizes, &doubts);
+            let (ours, mender) = (&AtomicU64::new(last.number), &Mender::new(detacher, lacks));
             let (fetched, to_store) = mpsc::channel(1);
             tokio::select! {
                 biased;
-                Err(failure) = self.keep_fetching(&windows, &last, fetched) => return Err(failure),
-                ours = self.keep_storing(&windows, last.number, to_store) => seen = Some(ours?),
+                Err(failure) = self.keep_fetching(detacher, &last, fetched) => return Err(failure),
+                stored = self.keep_storing(&windows, &last, ours, mender, to_store) => seen = Some(stored?),
+                () = self.until_overtaken(&windows, ours, mender) => seen = Some(ours.load(SeqCst)),
+                () = self.until_upgraded() => seen = None,
+            }
+        }
+    }
+
+    /// Gives the standby the primary's format, which all that is shipped has. Returns false if some of its nodes cannot read that.
+    async fn raise_standby(&self) -> Result<bool, BackupError> {
+        let (bucket, format) = (&self.backup.target.bucket, bucket::format::active());
+        let found = bucket.get(FORMAT_KEY).await.filter(|it| envelope::is_intact(it));
+        if found.is_none_or(|it| envelope::format_of(&it) >= format) {
+            return Ok(true);
+        }
+        let older = upgrade::finish(bucket, format).await.map_err(BackupError::Source)?;
+        for Unsealed { address, .. } in &older {
+            tracing::error!(%address, format, "the standby is falling behind, until this node can read the primary's format");
+        }
+        Ok(older.is_empty())
+    }
+
+    async fn until_upgraded(&self) {
+        let known = bucket::format::active();
+        while bucket::format::active() == known && !self.backup.source.has_been_upgraded().await {
+            self.backup.host.sleep(RIVAL_PATIENCE).await;
+        }
+    }
+
+    /// Returns once there is a window beyond `ours`, which a rival or a promotion has made. A create does not show that: it may be
+    /// minutes away, and it succeeds if the number has been freed.
+    async fn until_overtaken(&self, windows: &Windows, ours: &AtomicU64, mender: &Mender<'_>) {
+        // These must not wait behind our uploads.
+        let bucket = &self.backup.target.bucket.for_class(Class::Read);
+        let windows = windows.through(bucket);
+        loop {
+            self.backup.host.sleep(RIVAL_PATIENCE).await;
+            let (highest, lacks) = futures::join!(windows.highest_number(), Lack::all(bucket));
+            if highest > ours.load(SeqCst) {
+                return;
+            }
+            if lacks.is_empty() {
+                mender.review(lacks, Timestamp::default());
+            } else if let Ok(mark) = windows.mark(None).await {
+                mender.review(Lack::all(bucket).await, mark.through);
             }
         }
     }
@@ -142,7 +177,7 @@ impl Shipper {
     /// The next window is fetched while the last is being stored.
     async fn keep_fetching(
         &self,
-        windows: &Windows,
+        detacher: &Detacher<'_>,
         last: &Window,
         fetched: mpsc::Sender<Fetched>,
     ) -> Result<Infallible, BackupError> {
@@ -151,7 +186,7 @@ impl Shipper {
         loop {
             let (room, began) =
                 (fetched.reserve().await.expect("both ends are dropped together"), host.now());
-            let next = match self.fetch(windows, number, after, plan).await {
+            let next = match self.fetch(detacher, number, after, plan).await {
                 Ok(next) => next,
                 Err(BackupError::Expired(why)) => return Err(BackupError::LeftBehind(why)),
                 Err(error) => {
@@ -169,7 +204,7 @@ impl Shipper {
             };
             let outcome =
                 Outcome { length: through.since(after), bytes: next.bytes, behind: present.since(through) };
-            plan = plan.next(outcome, PARTS_IN_A_PIECE * self.part_bytes);
+            plan = plan.next(outcome, PARTS_IN_A_SLICE * self.part_bytes);
             if through > after {
                 (number, after) = (number + 1, through);
                 room.send(next);
@@ -180,26 +215,26 @@ impl Shipper {
 
     async fn fetch(
         &self,
-        windows: &Windows,
+        detacher: &Detacher<'_>,
         number: u64,
         after: Timestamp,
         plan: Plan,
     ) -> Result<Fetched, BackupError> {
         if plan.slices == 1 {
             let shipment = self.backup.source.shipment(after, plan.span, Slice::WHOLE).await?;
-            return Ok(Fetched { bytes: shipment.logged_bytes(), shipment, stored: Vec::new() });
+            return Ok(Fetched { bytes: shipment.logged_bytes(), shipment, stored: Stored::default() });
         }
-        let (through, turns) = (after.plus(plan.span), &Semaphore::new(LARGE_AT_ONCE));
+        let through = after.plus(plan.span);
         // An owner may cut any answer short, and the window ends at the same moment for all.
         let store_slice = |index| async move {
             let (slice, mut reached) = (Slice { index, count: plan.slices }, after);
-            let (mut stored, mut bytes) = (Vec::new(), 0);
+            let (mut stored, mut bytes) = (Stored::default(), 0);
             loop {
                 let mut shipment =
                     self.backup.source.shipment(reached, through.since(reached), slice).await?;
                 bytes += shipment.logged_bytes();
-                stored
-                    .extend(self.store(windows, number, std::mem::take(&mut shipment.changes), turns).await?);
+                let changes = std::mem::take(&mut shipment.changes);
+                stored.append(detacher.store(number, changes, Copies::GoAlong).await?);
                 reached = reached.max(shipment.through);
                 if reached >= through {
                     return Ok::<_, BackupError>(Fetched { shipment, stored, bytes });
@@ -211,10 +246,9 @@ impl Shipper {
             .buffer_unordered(Slice::AT_ONCE)
             .try_collect()
             .await?;
-        let join = |earlier: Fetched, Fetched { shipment, stored, bytes }| Fetched {
-            shipment,
-            stored: [earlier.stored, stored].concat(),
-            bytes: earlier.bytes + bytes,
+        let join = |mut all: Fetched, Fetched { shipment, stored, bytes }| {
+            all.stored.append(stored);
+            Fetched { shipment, bytes: all.bytes + bytes, ..all }
         };
         Ok(slices.into_iter().reduce(join).expect("there are several"))
     }
@@ -223,111 +257,33 @@ impl Shipper {
     async fn keep_storing(
         &self,
         windows: &Windows,
-        mut number: u64,
+        last: &Window,
+        ours: &AtomicU64,
+        mender: &Mender<'_>,
         mut fetched: mpsc::Receiver<Fetched>,
     ) -> Result<u64, PageError> {
-        let (host, turns) = (&self.backup.host, &Semaphore::new(LARGE_AT_ONCE));
+        let (detacher, mut number, mut after) = (mender.detacher, last.number, last.through);
         loop {
-            let Some(next) = host.timeout(RIVAL_PATIENCE, fetched.recv()).await.flatten() else {
-                if windows.has_one_after(number).await {
-                    return Ok(number);
-                }
-                continue;
-            };
+            let Fetched { shipment: Shipment { changes, through, retention, .. }, mut stored, .. } =
+                fetched.recv().await.expect("both ends are dropped together");
             number += 1;
-            let Fetched { shipment: Shipment { changes, through, retention, .. }, stored: mut runs, .. } =
-                next;
-            match self.store(windows, number, changes, turns).await {
-                Ok(blob) => runs.extend(blob),
+            match detacher.store(number, changes, Copies::MayFollow).await {
+                Ok(rest) => stored.append(rest),
                 Err(error) => {
                     tracing::error!(%error, "a change cannot be read, so the standby is falling behind");
-                    host.sleep(RIVAL_PATIENCE).await;
+                    self.backup.host.sleep(RIVAL_PATIENCE).await;
                     return Ok(number - 1);
                 }
             }
+            let mended = mender.advance(number, after, &stored.changed).await;
+            let runs = mended.into_iter().chain(stored.blobs).collect();
+            ours.store(number, SeqCst);
             if windows.create(Window::new(number, through, retention, runs)).await?.is_some() {
                 return Ok(number - 1);
             }
+            // The follower notes these too, but the standby may have no nodes.
+            mender.note(stored.gaps).await;
+            after = through;
         }
-    }
-
-    /// `None` if there are no changes.
-    async fn store(
-        &self,
-        windows: &Windows,
-        number: u64,
-        changes: Vec<(ShardId, Logged)>,
-        turns: &Semaphore,
-    ) -> Result<Option<Blob>, PageError> {
-        let runs = self.detach_all(windows, number, changes, turns).await?;
-        if runs.is_empty() {
-            return Ok(None);
-        }
-        let encode = move || postcard::to_stdvec(&runs).expect("stored types serialize");
-        let bytes = self.backup.host.offload(encode).await.into();
-        Ok(Some(windows.blobs.store(number, bytes, self.part_bytes).await))
-    }
-
-    async fn detach_all(
-        &self,
-        windows: &Windows,
-        number: u64,
-        changes: Vec<(ShardId, Logged)>,
-        turns: &Semaphore,
-    ) -> Result<Runs, PageError> {
-        let (mut runs, mut large) = (Runs::new(), Vec::new());
-        for (shard, logged) in changes {
-            if logged.previous >= logged.stamp {
-                return Err(Corrupt::new(&keys::shard(&shard), "two of its changes have one stamp").into());
-            } else if logged.stands_alone() {
-                let Logged { previous, stamp, bytes } = logged;
-                let (follows, delta) = (Follows::Change(Timestamp(previous)), Blob::Inline(bytes));
-                runs.entry(shard).or_default().push(Shipped { follows, stamp: Timestamp(stamp), delta });
-            } else {
-                large.push(async move {
-                    Ok::<_, PageError>((self.detach(windows, number, &shard, logged, turns).await?, shard))
-                });
-            }
-        }
-        let mut large = stream::iter(large).buffer_unordered(LARGE_AT_ONCE);
-        while let Some((shipped, shard)) = large.try_next().await? {
-            runs.entry(shard).or_default().extend(shipped);
-        }
-        runs.values_mut().for_each(|run| run.sort_by_key(|change| change.stamp));
-        Ok(runs)
-    }
-
-    async fn detach(
-        &self,
-        windows: &Windows,
-        number: u64,
-        shard: &ShardId,
-        Logged { previous, stamp, bytes }: Logged,
-        turns: &Semaphore,
-    ) -> Result<Vec<Shipped>, PageError> {
-        let ship = |pages_before, delta| async move {
-            let follows = if pages_before == 0 {
-                Follows::Change(Timestamp(previous))
-            } else {
-                Follows::Piece(pages_before)
-            };
-            Shipped {
-                follows,
-                stamp: Timestamp(stamp),
-                delta: windows.blobs.store(number, delta, self.part_bytes).await,
-            }
-        };
-        let turn = turns.acquire().await;
-        let pieces = &match self.backup.source.pages.detach(&keys::shard(shard), bytes).await? {
-            Detached::Whole(delta) => return Ok(vec![ship(0, delta).await]),
-            Detached::Fork(pieces) => pieces,
-        };
-        drop(turn);
-        let ship_piece = |length: std::ops::Range<u32>| async move {
-            let _turn = turns.acquire().await;
-            Ok(ship(length.start, pieces.read(length).await?).await)
-        };
-        let lengths = pieces.lengths((PARTS_IN_A_PIECE * self.part_bytes).div_ceil(PAGE_SIZE) as u32);
-        stream::iter(lengths).map(ship_piece).buffered(LARGE_AT_ONCE).try_collect().await
     }
 }

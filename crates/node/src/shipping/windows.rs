@@ -6,7 +6,7 @@
 //!
 //! ```text
 //! cluster/standby/window/<number>                newest first. Number 0 is the backup, and is not stored
-//! cluster/standby/applied/<number>               newest first
+//! cluster/standby/applied/<number>               newest first; from format 15 each has a copy, .copy
 //! cluster/standby/part/<number>-<nonce>-<index>  of what is too large to lie in its window
 //! ```
 
@@ -17,7 +17,11 @@ use bucket::{
     envelope::{self, Corrupt},
 };
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
 use host::Host;
 use pages::PageError;
 use protocol::{ShardId, Timestamp};
@@ -27,8 +31,11 @@ use crate::rpc::shipping::{Blob, Shipped, has_format_15};
 
 const WINDOWS: &str = "cluster/standby/window/";
 const MARKS: &str = "cluster/standby/applied/";
+const COPY: &str = ".copy";
 const PARTS: &str = "cluster/standby/part/";
 pub const POLL_FOR_WINDOW: Duration = Duration::from_millis(200);
+/// A follower that works raises the mark more often than this.
+const STUCK_AFTER: Duration = Duration::from_secs(3);
 /// Of one blob. A connection between regions carries about one in a tenth of a second.
 const PARTS_AT_ONCE: usize = 16;
 /// A follower that is behind applies up to so many windows together, and so many bytes beyond the first.
@@ -91,6 +98,7 @@ fn numbered(folder: &str, number: u64) -> String {
 }
 
 fn number_in(folder: &str, key: &str) -> Option<u64> {
+    let key = key.strip_suffix(COPY).filter(|_| folder == MARKS).unwrap_or(key);
     let number = u64::MAX - key.strip_prefix(folder)?.parse::<u64>().ok()?;
     (numbered(folder, number) == key).then_some(number)
 }
@@ -198,6 +206,42 @@ impl Windows {
         Ok(Window::decode(&key, &body)?)
     }
 
+    pub(super) fn seeded_at(&self) -> Timestamp {
+        self.backup.through
+    }
+
+    /// The same, through another handle on their bucket.
+    pub(super) fn through(&self, bucket: &Bucket) -> Self {
+        Self::new(&self.blobs.host, bucket, self.backup.through, self.backup.retention)
+    }
+
+    /// It may be a sleeper's.
+    pub(super) async fn highest_number(&self) -> u64 {
+        self.highest(WINDOWS).await
+    }
+
+    /// The number of the highest mark. Windows are deleted only below one, so if the first is gone there must be one.
+    async fn marked(&self) -> Result<u64, PageError> {
+        let mark = self.highest(MARKS).await;
+        if mark > 0 {
+            return Ok(mark);
+        }
+        let (highest, first) = futures::join!(self.highest(WINDOWS), self.has_one_after(0));
+        if highest == 0 || first || self.has_one_after(0).await {
+            return Ok(0);
+        }
+        let listed = self.bucket().list(WINDOWS, None).await;
+        let lowest = listed.iter().filter_map(|it| number_in(WINDOWS, &it.key)).min().unwrap_or(highest);
+        match self.highest(MARKS).await {
+            0 => Err(Corrupt::new(
+                &numbered(MARKS, lowest),
+                format!("it is missing, or else {} is", numbered(WINDOWS, lowest - 1)),
+            )
+            .into()),
+            mark => Ok(mark),
+        }
+    }
+
     pub(super) async fn has_one_after(&self, number: u64) -> bool {
         self.bucket().get(&numbered(WINDOWS, number + 1)).await.is_some()
     }
@@ -214,6 +258,21 @@ impl Windows {
         }
     }
 
+    /// The same, for one who would build on it. If the bucket has lost one that was applied, its number must not be used again.
+    pub(super) async fn newest_to_follow(&self) -> Result<Window, PageError> {
+        match futures::join!(self.highest(MARKS), self.newest()) {
+            (mark, Ok(newest)) if newest.number < mark => {
+                let newest = self.newest().await?;
+                if newest.number < mark {
+                    Err(PageError::Missing(numbered(WINDOWS, mark)))
+                } else {
+                    Ok(newest)
+                }
+            }
+            (_, newest) => newest,
+        }
+    }
+
     /// Returns the window that has taken its number, if another has.
     pub(super) async fn create(&self, window: Window) -> Result<Option<Window>, Corrupt> {
         let key = numbered(WINDOWS, window.number);
@@ -226,7 +285,7 @@ impl Windows {
 
     /// Creates the final window, unless there is one, and returns it. A primary that has been fenced has its `last_commit` by then.
     pub async fn close(&self, last_commit: Option<Timestamp>) -> Result<Window, PageError> {
-        let mut last = self.newest().await?;
+        let mut last = self.newest_to_follow().await?;
         while !last.is_final {
             let is_forced = has_format_15() && last_commit.is_none_or(|it| last.through < it);
             let ours =
@@ -242,7 +301,8 @@ impl Windows {
 
     pub async fn backlog(&self) -> Result<Backlog, PageError> {
         loop {
-            let (mark, newest) = futures::join!(self.highest(MARKS), self.highest(WINDOWS));
+            let (mark, newest) = futures::join!(self.marked(), self.highest(WINDOWS));
+            let mark = mark?;
             let numbers = mark..=newest.clamp(mark, mark.saturating_add(WINDOWS_AT_ONCE));
             let found = try_join_all(numbers.map(|number| self.read(number))).await;
             if self.highest(MARKS).await != mark {
@@ -256,6 +316,62 @@ impl Windows {
                 fits
             });
             return Ok(Backlog { applied, waiting });
+        }
+    }
+
+    /// Reads all that has yet to be applied, and fails if a follower would stop at any of it.
+    pub async fn check(&self) -> Result<(), PageError> {
+        let (mut number, newest) = (self.marked().await?, self.highest(WINDOWS).await);
+        let mut is_applied = true;
+        while number <= newest || is_applied {
+            let check = async {
+                let window = self.read(number).await?;
+                for blob in window.runs.iter().filter(|_| !is_applied) {
+                    self.runs_in(number, blob).await?;
+                }
+                Ok(())
+            };
+            (number, is_applied) = match check.await {
+                Ok(()) => (number + 1, false),
+                // A follower has got there, and deleted it.
+                Err(damage) => match self.marked().await? {
+                    mark if mark > number || mark == number && !is_applied => (mark, true),
+                    _ => return Err(damage),
+                },
+            };
+        }
+        Ok(())
+    }
+
+    /// Returns once the standby's nodes have applied `moment`. It fails if they never could.
+    pub async fn until_applied(&self, moment: Timestamp) -> Result<(), PageError> {
+        let applied = async {
+            let mut mark = self.mark(None).await?;
+            while mark.through < moment {
+                self.blobs.host.sleep(POLL_FOR_WINDOW).await;
+                mark = self.mark(Some(mark)).await?;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            applied = applied => applied,
+            damage = self.until_stuck() => Err(damage),
+        }
+    }
+
+    /// Returns the damage, if the mark stands still and there is some. To check costs as much as to apply.
+    pub async fn until_stuck(&self) -> PageError {
+        let mut checked = None;
+        loop {
+            let mark = self.highest(MARKS).await;
+            self.blobs.host.sleep(STUCK_AFTER).await;
+            if self.highest(MARKS).await == mark
+                && checked.replace(mark) != Some(mark)
+                && let Err(damage) = self.check().await
+            {
+                return damage;
+            }
         }
     }
 
@@ -292,21 +408,28 @@ impl Windows {
     }
 
     pub(super) async fn mark_applied(&self, window: &Window) {
-        self.bucket().put(&numbered(MARKS, window.number), envelope::wrap(&Mark::from(window))).await;
+        let (key, body) = (numbered(MARKS, window.number), envelope::wrap(&Mark::from(window)));
+        // With neither, the mark before would pass for the highest, and readers would go back in time.
+        let copy = has_format_15().then(|| key.clone() + COPY);
+        join_all([key].iter().chain(&copy).map(|key| self.bucket().put(key, body.clone()))).await;
     }
 
     /// The highest, which takes one listing if that is the `known` one. It is no lower, though the bucket may have lost that.
     pub(super) async fn mark(&self, known: Option<Mark>) -> Result<Mark, PageError> {
         let known = known.unwrap_or(Mark::from(&self.backup));
         loop {
-            let number = self.highest(MARKS).await;
+            let number = if known.number == 0 { self.marked().await? } else { self.highest(MARKS).await };
             if number <= known.number {
                 return Ok(known);
             }
             // It is deleted only once there is a higher one.
-            let key = numbered(MARKS, number);
-            if let Some(body) = self.bucket().get(&key).await {
-                return Ok(envelope::unwrap(&key, &body)?);
+            let read = async |key: String| Some(envelope::unwrap(&key, &self.bucket().get(&key).await?));
+            let found = match read(numbered(MARKS, number)).await {
+                Some(Ok(mark)) => return Ok(mark),
+                first => read(numbered(MARKS, number) + COPY).await.or(first),
+            };
+            if let Some(found) = found {
+                return Ok(found?);
             }
         }
     }
@@ -316,7 +439,10 @@ impl Windows {
         let mark = self.highest(MARKS).await;
         let below = |folder| async move {
             let listed = self.bucket().list(folder, Some(&numbered(folder, mark))).await;
-            listed.into_iter().map(|it| it.key).filter(move |key| number_in(folder, key).is_some())
+            listed
+                .into_iter()
+                .map(|it| it.key)
+                .filter(move |key| number_in(folder, key).is_some_and(|it| it < mark))
         };
         let (windows, marks, parts, newest) =
             futures::join!(below(WINDOWS), below(MARKS), self.bucket().list(PARTS, None), self.newest());

@@ -265,11 +265,37 @@ impl Feeder {
                 state.directory.records.iter().filter(may_have_changed).map(|(name, _)| name.clone());
             (!state.is_leaving).then(|| Vec::from_iter(changed)).ok_or(Cause::Moving)?
         };
-        let gather = |name: ShardId| async move {
-            let shard = self.shards.open(&name, false, true, Some(crate::rpc::place::LOCK_PATIENCE)).await?;
-            self.gather(&shard, gathering, is_wanted(&name)).await.map(drop)
-        };
+        let gather =
+            |name: ShardId| async move { self.gather_or_leave_gap(&name, gathering, is_wanted(&name)).await };
         stream::iter(changed).map(gather).buffer_unordered(SHARDS_OF_A_GROUP_AT_ONCE).try_collect().await
+    }
+
+    /// An object is lost only if we miss it twice, since a newer snapshot may have replaced the one that we began with.
+    async fn gather_or_leave_gap<T: Extract>(
+        &self,
+        name: &ShardId,
+        gathering: &Mutex<Gathering<T>>,
+        is_wanted: bool,
+    ) -> Result<(), Refusal> {
+        let mut has_missed = false;
+        loop {
+            let gather = async {
+                let shard =
+                    self.shards.open(name, false, true, Some(crate::rpc::place::LOCK_PATIENCE)).await?;
+                self.gather(&shard, gathering, is_wanted).await.map(drop)
+            };
+            let damage = match gather.await {
+                Err(damage) if damage.is_damage() => damage,
+                gathered => return gathered,
+            };
+            let mut gathering = gathering.lock();
+            let gap = T::gap(gathering.after + 1, &damage.clone().into_error().message).ok_or(damage)?;
+            gathering.found.retain(|(shard, _)| shard != name);
+            if std::mem::replace(&mut has_missed, true) {
+                gathering.add(name, &[gap], true);
+                return Ok(());
+            }
+        }
     }
 
     /// Also says which database the shard held at the window's end, unless that is no longer in memory.

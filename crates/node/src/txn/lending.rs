@@ -153,6 +153,7 @@ impl Lending {
         effort: &mut Effort,
     ) -> Result<Reply, Refusal> {
         let (proof, recalled) = self.past.recall(shard, moment, part.tenant(), effort).await?;
+        sql::expect_shipped(&recalled.image, &shard.id.0)?;
         let preparation = Arc::new(Part { statements: vec![copying.preparation()], ..part.clone() });
         let ran =
             self.runner.run_unlocked(shard, &recalled.image, &preparation, Goal::Rollback, effort).await?;
@@ -184,6 +185,7 @@ impl Lending {
         }
         let (_, recalled) = self.past.recall(shard, moment, part.tenant(), effort).await?;
         // A stand-in would take the place of the backup's last good copy.
+        sql::expect_shipped(&recalled.image, &shard.id.0)?;
         if sql::is_condemned(&recalled.image) {
             return Err(unreadable(&shard.id, "it was damaged, and its owner has opened it only to drop it"));
         }

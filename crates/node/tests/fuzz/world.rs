@@ -174,6 +174,7 @@ impl World {
             front: front::Config::default(),
             tuning: Tuning { threads_may_block: false, ..tuning },
             is_standby: false,
+            has_been_standby: false,
         };
         let node = Node::start_with(host.clone(), bucket, self.listen(address), pages, config).await;
         Running { node, host, killed }

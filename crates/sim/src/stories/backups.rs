@@ -83,6 +83,7 @@ async fn ask_restored(
         front,
         tuning,
         is_standby: false,
+        has_been_standby: false,
     };
     let node = Node::start(host.clone(), bucket, network, config).await;
     let (ours, theirs) = tokio::io::duplex(64 << 10);

@@ -49,6 +49,7 @@ impl Outsider {
             front,
             tuning,
             is_standby: false,
+            has_been_standby: false,
         };
         Self(process, Node::start(host, bucket, network, config).await)
     }

@@ -55,7 +55,7 @@ impl Source {
     }
 
     /// Whether its format has been raised since we last read that. Our moment may then hold what the target's cannot.
-    pub(super) async fn has_been_upgraded(&self) -> bool {
+    pub(crate) async fn has_been_upgraded(&self) -> bool {
         let known = bucket::format::active();
         known < bucket::format::newest() && self.bucket.follow_format().await.is_ok_and(|now| now > known)
     }
@@ -76,7 +76,7 @@ impl Source {
         Ok((moment, retention, names.try_concat().await?))
     }
 
-    async fn names_in(&self, group: GroupId, moment: Timestamp) -> Result<Vec<Name>, BackupError> {
+    pub(crate) async fn names_in(&self, group: GroupId, moment: Timestamp) -> Result<Vec<Name>, BackupError> {
         match self.insist(|resolve| Request::Catalog { group, survey: Survey::At(moment), resolve }).await? {
             Reply::Catalog(found, _) => {
                 Ok(found.into_inner().into_iter().map(|(name, it)| (name, it.changed_at)).collect())
@@ -101,7 +101,18 @@ impl Source {
         }
     }
 
-    /// The same as an image, with the stamp of that change.
+    /// Has a name's owner publish a snapshot with every change so far. `None` if it has no owner.
+    pub(crate) async fn publish(&self, shard: &ShardId) -> Result<Option<pages::Head>, BackupError> {
+        match self
+            .insist(|resolve| Request::for_owner(shard, Task::Snapshot { fresh: true }, resolve))
+            .await?
+        {
+            Reply::Published(head) => Ok(Some(*head)),
+            _ => Ok(None),
+        }
+    }
+
+    /// What [`Source::fork`] gives, as an image, with the stamp of that change.
     pub async fn image(
         &self,
         shard: &ShardId,

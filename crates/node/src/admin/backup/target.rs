@@ -81,6 +81,10 @@ pub enum BackupError {
          give --additional"
     )]
     HasStandby(String),
+    #[error(
+        "its primary has one successor, which is the standby at {0}. This one would lack that one's commits"
+    )]
+    Beaten(String),
     #[error("it has never been a standby, so it replaces no primary")]
     NoStandby,
     #[error("it is the standby of another cluster")]
@@ -298,8 +302,8 @@ impl Standing {
 /// A bucket that may hold backups.
 pub struct Target {
     host: Host,
-    bucket: Bucket,
-    pub(super) pages: Arc<PageStore>,
+    pub(crate) bucket: Bucket,
+    pub(crate) pages: Arc<PageStore>,
 }
 
 impl Target {
@@ -312,14 +316,14 @@ impl Target {
         Ok(self.read_newest().await?.map_or(Standing::NeverATarget, |(record, _)| record.standing()))
     }
 
-    /// For a node that is about to start. It finishes a promotion that was cut short, and returns whether this is a standby.
-    pub async fn prepare_to_serve(&self) -> Result<bool, BackupError> {
+    /// For a node that is about to start. It finishes a promotion that was cut short, and returns what the bucket then is.
+    pub async fn prepare_to_serve(&self) -> Result<Standing, BackupError> {
         let standing = self.standing().await?;
         standing.expect_cluster()?;
         if standing == Standing::NeverATarget {
-            return Ok(false);
+            return Ok(standing);
         }
-        Ok(self.found_cluster(None).await?.is_standby)
+        Ok(self.found_cluster(None).await?.standing())
     }
 
     /// Makes the newest backup a cluster, unless it is one, and returns that backup's moment. It leaves a standby as it is.
@@ -340,6 +344,11 @@ impl Target {
 
     pub(crate) async fn replaces_source(&self) -> Result<bool, BackupError> {
         Ok(self.read_newest().await?.is_some_and(|(record, _)| record.replaces_source))
+    }
+
+    /// Whether it is a real standby that has been promoted.
+    pub async fn has_replaced_source(&self) -> Result<bool, BackupError> {
+        Ok(self.replaces_source().await? && self.promoted_as_of().await?.is_some())
     }
 
     /// Fails unless its promotion is to retire that cluster. It writes nothing.

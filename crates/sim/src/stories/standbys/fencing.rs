@@ -7,7 +7,7 @@ use lab::{
     client::{Connection, Login},
     history::{Action, Hindsight, Outcome, Transaction},
 };
-use node::{BackupError, Purpose, Succession};
+use node::{BackupError, Handover, Purpose, ReadBack, Succession};
 use protocol::{Timestamp, keys, retirement};
 use stores::Latency;
 
@@ -28,10 +28,13 @@ const LATEST_WRITE: Duration = secs(60);
 impl Regions<'_> {
     /// `promote --fence`. An operator whose command fails runs it again.
     pub(super) async fn hand_over(&self, tool: &Tool) -> Step<Timestamp> {
-        let shipper = self.shipper(tool);
+        let (shipper, owners) = (&self.shipper(tool), &tool.source(&self.standby));
         let insist = async {
             loop {
-                match shipper.hand_over().await {
+                match (Handover { shipper, place: self.place, read_back: ReadBack::AndOwners(owners) })
+                    .run()
+                    .await
+                {
                     Ok((moment, _)) => return moment,
                     Err(error) => tracing::info!(%error, "the promotion has failed"),
                 }
@@ -44,12 +47,12 @@ impl Regions<'_> {
             .ok_or_else(|| wrong("the promotion never ends"))
     }
 
-    async fn is_fenced(&self) -> bool {
+    pub(super) async fn is_fenced(&self) -> bool {
         retirement::progress(&self.operator.bucket(self.primary)).await == Some(true)
     }
 
     /// Nothing that was sent to the primary since `fenced_at` has been answered, and each node turns clients away but shows its past.
-    async fn expect_retired(&self, fenced_at: Duration) -> Step {
+    pub(super) async fn expect_retired(&self, fenced_at: Duration) -> Step {
         let cluster = self.primary;
         for node in cluster.machines() {
             cluster.join(node).await;
@@ -87,7 +90,7 @@ impl Regions<'_> {
 
     /// Every page is the same on both sides for good. The standby's objects then replace the primary's, so that the
     /// clients' whole history is judged against those.
-    async fn expect_no_loss(self, moment: Timestamp) -> Step {
+    pub(super) async fn expect_no_loss(self, moment: Timestamp) -> Step {
         self.compare(moment).await?;
         let source = self.operator.source(self.primary);
         let (present, _, names) = source.survey().await.map_err(wrong)?;
@@ -111,11 +114,13 @@ impl Regions<'_> {
 pub(super) async fn reinstate(cluster: &Cluster) {
     cluster.machines().for_each(|node| cluster.kill(node));
     cluster.sleep(LATEST_WRITE).await;
-    cluster.bucket.keys(keys::RETIRED).iter().for_each(|key| _ = cluster.bucket.lose(key));
+    for part in [keys::RETIRED, keys::STANDBYS] {
+        cluster.bucket.keys(part).iter().for_each(|key| _ = cluster.bucket.lose(key));
+    }
 }
 
 /// Both clusters have a storm, in which `promote` comes anywhere. It returns once the primary is fenced.
-async fn promote_in_a_storm(
+pub(super) async fn promote_in_a_storm(
     regions: &Regions<'_>,
     promote: impl Future<Output = Step<Timestamp>>,
 ) -> Step<Timestamp> {
@@ -146,7 +151,7 @@ async fn promote_in_a_storm(
     regions.expect_retired(fenced_at).await.map(|()| moment)
 }
 
-async fn seed_a_shop(cluster: &Cluster) -> Step<Regions<'_>> {
+pub(super) async fn seed_a_shop(cluster: &Cluster) -> Step<Regions<'_>> {
     cluster.insist("ALTER SYSTEM SET bucketbound.retention = '24 hours'").await?;
     cluster.open_shop().await?;
     let regions = Regions::seed_for(Purpose::Standby, cluster, |_| {}).await?;
@@ -171,12 +176,17 @@ pub async fn a_storm_ends_in_a_fence(cluster: &Cluster) -> Step {
     regions.expect_no_loss(moment).await
 }
 
+/// A shipper is left to fence the primary, or else the nodes of one cluster.
 pub async fn a_storm_ends_in_a_forced_promotion(cluster: &Cluster) -> Step {
     let regions = seed_a_shop(cluster).await?;
+    let by_nodes = cluster.dice.chance(0.5);
+    if by_nodes {
+        regions.let_nodes_watch(cluster.dice.chance(0.5));
+    }
     let promote = async {
-        let (_shipper, moment) = (regions.ship(SLEEPER), regions.promote().await?);
+        let (_shipper, moment) = ((!by_nodes).then(|| regions.ship(SLEEPER)), regions.promote().await?);
         let is_fenced = cluster.until(PATIENCE, async || regions.is_fenced().await).await;
-        is_fenced.then_some(moment).ok_or_else(|| wrong("the shipper has not fenced the primary"))
+        is_fenced.then_some(moment).ok_or_else(|| wrong("nobody has fenced the primary"))
     };
     let moment = promote_in_a_storm(&regions, promote).await?;
     regions.compare(moment).await?;
@@ -250,6 +260,25 @@ pub async fn a_gateway_has_not_seen_the_bar(cluster: &Cluster) -> Step {
     drop((tool, blind));
     reinstate(cluster).await;
     if is_answered { Err(wrong("a retired owner has answered a read of the present")) } else { Ok(()) }
+}
+
+/// A retired owner still serves the roles, since a login needs them. So only its refusal to append stops this write.
+pub async fn a_role_is_changed_at_a_retired_owner(cluster: &Cluster) -> Step {
+    cluster.insist("CREATE ROLE clerk").await?;
+    let owner = cluster.owner_of(front::ROLES_DATABASE).ok_or(Halt::Astray)?;
+    let (gateway, tool) = ((owner + 1) % 3, Tool::start(cluster, SLEEPER));
+    let mut session = cluster.log_in(gateway).await.map_err(wrong)?;
+    let blind = cluster.traps.stall(Point::before(Verb::List, keys::NODES).by(gateway));
+    let _held = cluster.traps.stall(Point::before(Verb::List, "/truncation/").by(SLEEPER));
+    cluster
+        .world
+        .timeout(secs(2), retirement::retire(&tool.host, &tool.bucket(cluster), Timestamp::default()))
+        .await;
+    let is_acknowledged = session.query("ALTER ROLE clerk LOGIN").await.is_ok()
+        && cluster.owner_of(front::ROLES_DATABASE) == Some(owner);
+    drop((tool, blind));
+    reinstate(cluster).await;
+    if is_acknowledged { Err(wrong("a retired owner has acknowledged a write")) } else { Ok(()) }
 }
 
 /// Its shipper sees the promotion, and leaves the primary alone. Nor can a slip of the operator's make it a real standby.

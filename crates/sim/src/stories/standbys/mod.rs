@@ -1,8 +1,10 @@
 //! A second cluster, in a bucket of its own, that is shipped to and promoted. It must then hold every page as the first did at one moment.
 
 mod consumers;
+mod damage;
 mod fencing;
 mod reading;
+mod successors;
 
 use std::{cell::Cell, collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -12,11 +14,11 @@ use host::Host;
 use lab::history::Hindsight;
 use node::{Backup, BackupError, Purpose, Shipper, Source, Succession, Target, Visitor, Windows};
 use pages::{PAGE_SIZE, Scrutiny};
-use protocol::{ShardId, Timestamp};
+use protocol::{ShardId, Timestamp, pairing::Address};
 use stores::Latency;
 use tokio::sync::SetOnce;
 
-pub use self::{consumers::*, fencing::*, reading::*};
+pub use self::{consumers::*, damage::*, fencing::*, reading::*, successors::*};
 use super::Step;
 use crate::{
     Cluster, Halt, Point, Setup, Verb, aborts::storm_of_aborts, executor::Process, millis, network::CLIENTS,
@@ -26,9 +28,11 @@ use crate::{
 /// For a seed, or for nodes to apply all that is waiting.
 const PATIENCE: Duration = secs(120);
 const WINDOWS: &str = "/standby/window/";
+const PARTS: &str = "/standby/part/";
 /// The machine of a shipper or a promotion that is held up.
 const SLEEPER: usize = CLIENTS - 1;
 const PLACE: &str = "s3://west/live";
+const PRIMARYS_PLACE: &str = "s3://east/live";
 
 fn wrong(problem: impl ToString) -> Halt {
     Halt::Wrong(problem.to_string())
@@ -72,7 +76,12 @@ struct Regions<'c> {
     primary: &'c Cluster,
     standby: Cluster,
     operator: Tool,
+    purpose: Purpose,
+    place: &'static str,
     part_bytes: usize,
+    large_copy_bytes: usize,
+    /// The databases that may have been sent again, which gives them a later stamp than their last change's.
+    may_be_mended: fn(&str) -> bool,
     /// Why a shipper has ended, if one has for another reason than a promotion.
     failure: Arc<SetOnce<String>>,
 }
@@ -83,8 +92,17 @@ impl<'c> Regions<'c> {
         Self::seed_for(Purpose::Drill, primary, prepare).await
     }
 
-    /// The standby's nodes have settings of their own. None is running yet, and nor is a shipper.
     async fn seed_for(
+        purpose: Purpose,
+        primary: &'c Cluster,
+        prepare: impl FnOnce(&mut Setup),
+    ) -> Step<Self> {
+        Self::seed_at(PLACE, purpose, primary, prepare).await
+    }
+
+    /// The standby's nodes have settings of their own. None is running yet, and nor is a shipper.
+    async fn seed_at(
+        place: &'static str,
         purpose: Purpose,
         primary: &'c Cluster,
         prepare: impl FnOnce(&mut Setup),
@@ -95,56 +113,89 @@ impl<'c> Regions<'c> {
         standby.began_as_standby = true;
         let part_bytes = primary.dice.pick(&[PAGE_SIZE, 16 * PAGE_SIZE, Shipper::PART_BYTES]);
         let (operator, failure) = (Tool::start(primary, CLIENTS), Arc::default());
-        let regions = Self { primary, standby, operator, part_bytes, failure };
+        let (large_copy_bytes, may_be_mended) = (usize::MAX, |_: &str| false);
+        let regions = Self {
+            primary,
+            standby,
+            operator,
+            purpose,
+            place,
+            part_bytes,
+            large_copy_bytes,
+            may_be_mended,
+            failure,
+        };
         let shipper = regions.shipper(&regions.operator);
         let (Backup { host, target, .. }, source) = (&shipper.backup, &regions.operator.bucket(primary));
         let seed = async {
-            let succession = Succession { host, source, target, place: PLACE };
+            let succession = Succession { host, source, target, place };
             succession.expect(purpose).await?;
             target.reserve(1).await?;
-            succession.register(purpose).await;
+            succession.register(purpose, regions.addresses()).await;
             shipper.seed(purpose, |_, _| {}).await
         };
         primary.world.timeout(PATIENCE, seed).await.ok_or(Halt::Astray)?.map_err(wrong)?;
+        for cluster in [primary, &regions.standby] {
+            let _ = cluster.traps.freezes_tools.set(());
+        }
         Ok(regions)
+    }
+
+    fn addresses(&self) -> [Address; 2] {
+        [PRIMARYS_PLACE, self.place].map(|place| Address { place: place.into(), ..Address::default() })
     }
 
     fn shipper(&self, tool: &Tool) -> Shipper {
         let (host, source, target) =
             (tool.host.clone(), tool.source(self.primary), tool.target(&self.standby));
         let backup = Backup { host, source, target, concurrency: 2, scrutiny: Scrutiny::EveryByte };
-        Shipper { backup, part_bytes: self.part_bytes }
+        Shipper { backup, part_bytes: self.part_bytes, large_copy_bytes: self.large_copy_bytes }
     }
 
     fn ship(&self, machine: usize) -> Tool {
         let tool = Tool::start(self.primary, machine);
         let (shipper, source, failure) =
             (self.shipper(&tool), tool.bucket(self.primary), self.failure.clone());
+        let (purpose, place, addresses) = (self.purpose, self.place, self.addresses());
         tool.host.spawn(async move {
             let Backup { host, target, .. } = &shipper.backup;
-            let succession = Succession { host, source: &source, target, place: PLACE };
-            let ended: Result<_, BackupError> =
-                async { succession.conclude(shipper.run().await?).await }.await;
-            if let Err(error) = ended {
+            let succession = Succession { host, source: &source, target, place };
+            let ended =
+                async { succession.conclude(shipper.run_as(succession, purpose, addresses).await?).await }
+                    .await;
+            if let Some(error) = ended.err().filter(|it| !matches!(it, BackupError::Beaten(_))) {
                 let _ = failure.set(error.to_string());
             }
         });
         tool
     }
 
-    /// One shipper after another, each of which is killed, and perhaps paused first.
+    /// One shipper after another, each of which is killed. It may be paused first, at any time or at a request, or cut off.
     async fn ship_fitfully(&self, machine: usize, is_over: &Cell<bool>) {
         let (cluster, length) = (self.primary, self.primary.setup.storm);
         while !is_over.get() {
             let shipper = self.ship(machine);
             cluster.sleep(cluster.dice.up_to(2 * length)).await;
             if cluster.dice.chance(0.5) {
-                shipper.process.pause();
-                cluster.sleep(cluster.dice.up_to(length)).await;
-                shipper.process.resume();
+                self.hold_up(&shipper, cluster.dice.up_to(length)).await;
                 cluster.sleep(cluster.dice.up_to(secs(2))).await;
             }
         }
+    }
+
+    async fn hold_up(&self, Tool { process, machine, .. }: &Tool, lasts: Duration) {
+        let (standby, dice) = (&self.standby, &self.primary.dice);
+        let (verb, about) = dice.pick(&[(Verb::Create, WINDOWS), (Verb::List, WINDOWS), (Verb::Put, PARTS)]);
+        let point = if dice.chance(0.5) { Point::before(verb, about) } else { Point::after(verb, about) };
+        let mut _trap = None;
+        match dice.within(0..4) {
+            0 => standby.bucket.set_reachable(*machine, false),
+            1 => _trap = Some(standby.traps.freeze(point.by(*machine))),
+            _ => process.pause(),
+        }
+        standby.sleep(lasts).await;
+        standby.bucket.set_reachable(*machine, true);
+        process.resume();
     }
 
     async fn start_nodes(&self) {
@@ -182,6 +233,10 @@ impl<'c> Regions<'c> {
 
     /// Each database, the roles and the slots included, and each name that holds none.
     async fn compare(&self, moment: Timestamp) -> Step {
+        self.compare_all_but(moment, &[]).await
+    }
+
+    async fn compare_all_but(&self, moment: Timestamp, lacking: &[ShardId]) -> Step {
         self.await_service().await?;
         if let Some(failure) = self.failure.get() {
             return Err(wrong(format!("a shipper has ended: {failure}")));
@@ -190,9 +245,12 @@ impl<'c> Regions<'c> {
         let ((_, _, names), (present, _, more)) =
             try_join!(first.survey(), second.survey()).map_err(wrong)?;
         for name in BTreeSet::from_iter(names.into_iter().chain(more).map(|(name, _)| name)) {
+            if lacking.contains(&name) {
+                continue;
+            }
             let (expected, found) =
                 try_join!(file_of(&first, &name, moment), file_of(&second, &name, moment))?;
-            if expected != found {
+            if expected.1 != found.1 || expected.0 != found.0 && !(self.may_be_mended)(&name.0) {
                 let [expected, found] =
                     [expected, found].map(|(stamp, file)| (stamp, file.len() / PAGE_SIZE));
                 return Err(wrong(format!(
@@ -318,9 +376,9 @@ async fn ship_through(cluster: &Cluster, storm: impl Future<Output = Step>) -> S
     cluster.sleep(if looks_for_leftovers { secs(60) } else { Duration::ZERO }).await;
     regions.start_nodes().await;
     regions.compare(moment).await?;
-    // The final window stays, and so does its mark.
+    // The final window stays, and so do its mark and the copy of that.
     let left = || standby.bucket.keys("cluster/standby/");
-    match !looks_for_leftovers || standby.until(PATIENCE, async || left().len() == 2).await {
+    match !looks_for_leftovers || standby.until(PATIENCE, async || left().len() == 3).await {
         true => Ok(()),
         false => Err(wrong(format!("{:?} are never deleted", left()))),
     }
@@ -454,6 +512,28 @@ pub async fn a_dropped_database_leaves_the_standby(cluster: &Cluster) -> Step {
         true => Ok(()),
         false => Err(wrong(format!("{:?} are never deleted", left()))),
     }
+}
+
+/// The follower dies between storing the shorter one and marking its window.
+pub async fn a_retention_is_taken_back(cluster: &Cluster) -> Step {
+    let set =
+        async |period| cluster.insist(&format!("ALTER SYSTEM SET bucketbound.retention = '{period}'")).await;
+    set("7 days").await?;
+    let regions = Regions::seed(cluster, super::trio).await?;
+    let (_shipper, standby) = (regions.ship(CLIENTS), &regions.standby);
+    set("1 hour").await?;
+    regions.catch_up().await?;
+    let mark = standby.traps.stall_one_key(Point::before(Verb::Put, "/standby/applied/"));
+    regions.start_nodes().await;
+    standby.reach(&mark).await?;
+    standby.machines().for_each(|node| standby.kill(node));
+    set("7 days").await?;
+    regions.catch_up().await?;
+    regions.start_nodes().await;
+    regions.compare(regions.promote().await?).await?;
+    let [ours, theirs] = [cluster, standby].map(|it| it.insist("SHOW bucketbound.retention"));
+    let (ours, theirs) = try_join!(ours, theirs)?;
+    (ours == theirs).then_some(()).ok_or_else(|| wrong(format!("the standby keeps {theirs}, and not {ours}")))
 }
 
 pub fn prepare_distance(setup: &mut Setup) {

@@ -1,0 +1,184 @@
+//! After a forced promotion, the nodes of either cluster fence the old primary as soon as they can reach both buckets.
+//!
+//! The first in line of each looks at the other's bucket every few seconds, with its own keys. Nothing waits for that, and a bucket
+//! that is out or refuses costs one request each time. It acts only if both buckets hold the same [`Pairing`], and that names its
+//! own place, so a copy of either bucket stops nobody.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
+
+use bucket::{Bucket, FORMAT_KEY, Store, envelope};
+use futures::future::{OptionFuture, join_all};
+use host::Host;
+use parking_lot::Mutex;
+use protocol::{
+    lacks::{self, Lack},
+    pairing::{self, Address, Pairing, Verdict},
+};
+
+use super::succession::Succession;
+use crate::{
+    admin::backup::{BackupError, Target},
+    incarnation::Incarnations,
+    rpc::shipping::has_format_15,
+    shared::Shared,
+};
+
+const LOOK_EVERY: Duration = Duration::from_secs(3);
+/// For the other bucket's first answer, which may need a connection and keys.
+const KNOCK_PATIENCE: Duration = Duration::from_secs(3);
+/// For one try, which the next takes up again.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+type Open = dyn Fn(&Address) -> Result<Arc<dyn Store>, String> + Send + Sync;
+
+/// How a node gets at other buckets than its own.
+pub struct Reach {
+    /// Its own bucket's name and prefix.
+    pub place: String,
+    pub open: Box<Open>,
+}
+
+/// Another cluster's bucket, if it answers one request now and is in a format that we write.
+pub async fn knock(host: &Host, store: Arc<dyn Store>) -> Result<Bucket, String> {
+    let found =
+        host.timeout(KNOCK_PATIENCE, store.get(FORMAT_KEY, None)).await.ok_or("it does not answer")?;
+    let found = found.map_err(|fault| fault.to_string())?.ok_or("it holds no cluster")?;
+    // We would have to stop at an object of a newer one.
+    if envelope::is_intact(&found) && envelope::format_of(&found) > bucket::format::active() {
+        return Err("it is in a newer format".into());
+    }
+    Ok(Bucket::new(host.clone(), store))
+}
+
+/// With whether we have said that it is out of reach.
+type Known = (Arc<dyn Store>, bool);
+
+pub struct Warden {
+    shared: Arc<Shared>,
+    node: Arc<Incarnations>,
+    reach: Reach,
+    stores: Mutex<BTreeMap<Address, Known>>,
+}
+
+impl Warden {
+    pub fn new(node: Arc<Incarnations>, reach: Reach) -> Self {
+        Self { shared: node.shared.clone(), node, reach, stores: Mutex::default() }
+    }
+
+    /// It outlasts our incarnations, since a fence of our own cluster ends those.
+    pub async fn keep_watch(self) {
+        let (host, alarms) = (&self.shared.host, &self.shared.alarms);
+        let as_standby = async {
+            loop {
+                if !self.is_on_duty() {
+                    alarms.lacking_databases.store(0, SeqCst);
+                    alarms.has_unfenced_primary.store(false, SeqCst);
+                } else if self.try_to(self.look_at_primary()).await {
+                    break;
+                }
+                host.sleep(LOOK_EVERY).await;
+            }
+            alarms.has_unfenced_primary.store(false, SeqCst);
+        };
+        let as_primary = async {
+            while !(self.is_on_duty() && self.look_at_standbys().await) {
+                host.sleep(LOOK_EVERY).await;
+            }
+        };
+        futures::join!(
+            OptionFuture::from(self.shared.config.has_been_standby.then_some(as_standby)),
+            as_primary
+        );
+    }
+
+    fn is_on_duty(&self) -> bool {
+        let node = self.node.current();
+        has_format_15() && node.members.roster().first_in_line(|_| true) == Some(node.me)
+    }
+
+    /// Returns whether nothing is left to do.
+    async fn try_to(&self, look: impl Future<Output = Result<bool, BackupError>>) -> bool {
+        let looked = self.shared.host.timeout(PATIENCE, Box::pin(look)).await.unwrap_or(Ok(false));
+        looked
+            .inspect_err(|error| tracing::error!(%error, "cannot settle which cluster is the primary"))
+            .unwrap_or(false)
+    }
+
+    async fn open(&self, address: &Address) -> Option<Bucket> {
+        let known = self.stores.lock().get(address).map(|(store, _)| store.clone());
+        let store = known.map_or_else(|| (self.reach.open)(address), Ok).ok()?;
+        let bucket = knock(&self.shared.host, store.clone()).await;
+        let before = self.stores.lock().insert(address.clone(), (store, bucket.is_err()));
+        if let Err(why) = &bucket
+            && before.is_none_or(|(_, has_said)| !has_said)
+        {
+            tracing::warn!(
+                place = address.place,
+                why,
+                "this node cannot reach the other region, so it could not fence a primary"
+            );
+        }
+        bucket.ok()
+    }
+
+    async fn look_at_primary(&self) -> Result<bool, BackupError> {
+        let Shared { host, bucket, alarms, .. } = &*self.shared;
+        let is_promoted = !self.shared.is_standby();
+        let lacking = if is_promoted { 0 } else { lacks::names(&Lack::all(bucket).await).len() };
+        alarms.lacking_databases.store(lacking, SeqCst);
+        let pairing = Pairing::of_standby(bucket).await?.filter(|it| it.standby.place == self.reach.place);
+        let (Some(pairing), target) = (pairing, &Target::new(host, bucket)) else { return Ok(is_promoted) };
+        let place = &*pairing.standby.place;
+        if is_promoted {
+            let is_settled = match Verdict::of(bucket).await.unwrap_or_default() {
+                Some(Verdict::Fenced) => true,
+                Some(Verdict::Beaten(_)) => self.shared.is_retired(),
+                None => !target.replaces_source().await?,
+            };
+            if is_settled {
+                return Ok(true);
+            }
+            alarms.has_unfenced_primary.store(true, SeqCst);
+        }
+        let Some(source) = &self.open(&pairing.primary).await else { return Ok(false) };
+        if Pairing::at_primary(source, place).await?.is_none_or(|it| it.id != pairing.id) {
+            return Ok(false);
+        }
+        let succession = Succession { host, source, target, place };
+        if is_promoted && let Some(moment) = target.promoted_as_of().await? {
+            return succession.conclude(moment).await;
+        }
+        match succession.heed_successor().await {
+            Ok(()) | Err(BackupError::Beaten(_)) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns whether one has taken our place.
+    async fn look_at_standbys(&self) -> bool {
+        let places = pairing::standbys(&self.shared.bucket).await;
+        join_all(places.iter().map(|place| self.try_to(self.look_at_standby(place)))).await.contains(&true)
+    }
+
+    async fn look_at_standby(&self, place: &str) -> Result<bool, BackupError> {
+        let Shared { host, bucket: source, .. } = &*self.shared;
+        let pairing =
+            Pairing::at_primary(source, place).await?.filter(|it| it.primary.place == self.reach.place);
+        let Some(pairing) = pairing else { return Ok(false) };
+        let Some(bucket) = &self.open(&pairing.standby).await else { return Ok(false) };
+        let target = &Target::new(host, bucket);
+        // Its own nodes say so if it is damaged.
+        let Ok(Some(moment)) = target.promoted_as_of().await else { return Ok(false) };
+        if Pairing::of_standby(bucket).await?.is_none_or(|it| it.id != pairing.id) {
+            return Ok(false);
+        }
+        match (Succession { host, source, target, place }).conclude(moment).await {
+            Err(BackupError::Beaten(_)) => Ok(false),
+            concluded => concluded,
+        }
+    }
+}
