@@ -1,7 +1,7 @@
 //! Reading tokens one by one, for the small grammars that the session answers itself, and what
 //! names and strings mean once their quotes are gone.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, iter::Peekable, str::Chars};
 
 use values::{MAX_NAME_BYTES, Result, SqlError, SqlState};
 
@@ -44,21 +44,35 @@ fn undouble<'a>(inner: &'a str, pair: &str) -> Cow<'a, str> {
 
 fn unescape(inner: &str) -> Option<String> {
     let mut value = String::with_capacity(inner.len());
-    let mut characters = inner.chars();
+    let mut characters = inner.chars().peekable();
     while let Some(character) = characters.next() {
         value.push(match character {
             '\'' => characters.next()?,
+            '\\' if characters.peek()?.is_digit(8) => ascii_code(&mut characters, 8, 3)?,
             '\\' => match characters.next()? {
+                'b' => '\x08',
+                'f' => '\x0c',
                 'n' => '\n',
                 'r' => '\r',
                 't' => '\t',
-                same @ ('\\' | '\'') => same,
+                'x' => ascii_code(&mut characters, 16, 2)?,
+                'u' if characters.clone().take(4).filter(char::is_ascii_hexdigit).count() == 4 => {
+                    ascii_code(&mut characters, 16, 4)?
+                }
+                same if !same.is_alphanumeric() => same,
                 _ => return None,
             },
             plain => plain,
         });
     }
     Some(value)
+}
+
+/// The character that up to `most` digits stand for. A code beyond ASCII may be one byte of several.
+fn ascii_code(characters: &mut Peekable<Chars>, radix: u32, most: usize) -> Option<char> {
+    let digits = std::iter::from_fn(|| characters.next_if(|it| it.is_digit(radix))?.to_digit(radix));
+    let code = digits.take(most).fold(0, |code, digit| code * radix + digit);
+    char::from_u32(code).filter(|it| ('\x01'..='\x7f').contains(it))
 }
 
 /// The names in a value such as `"$user", public` or `audit.events`. `None` if it is no such list.
