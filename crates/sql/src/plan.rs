@@ -73,18 +73,39 @@ pub struct Plan {
     pub reads_among_calls: Arc<[Id]>,
     /// In how many places it calls stored code, not counting checks and triggers.
     pub call_sites: usize,
-    pub calls: Calls,
+    /// In the order of their callees. It may be empty if all calls are in turn.
+    pub callers: Arc<[Caller]>,
     pub work: Work,
 }
 
-/// How far it makes just the calls that PostgreSQL would.
+/// What a plan can promise of its calls of one volatile function.
+pub struct Caller {
+    pub callee: Callee,
+    /// How many are for the first row of their query, and so have the same place in any plan.
+    pub first_calls: usize,
+    /// The calls of one strand come in PostgreSQL's order among themselves, and those of strand 0 also with the statement's own
+    /// rows. `None` if its sites are in several.
+    pub strand: Option<usize>,
+    pub sure: Sure,
+    /// Some are made for rows that the statement has yet to give.
+    pub is_ahead: bool,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Calls {
-    Exact,
-    IfReadToTheEnd,
-    FirstRowOnly,
-    Uncertain,
-    /// It could be planned only by taking VOLATILE functions for STABLE ones, so they may neither write nor be [random](Plan::is_random).
+pub enum Callee {
+    Stored(Id),
+    Draw,
+    Currval,
+    Notify,
+}
+
+/// Which of a site's calls PostgreSQL is sure to make too.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sure {
+    All,
+    First,
+    None,
+    /// It could be planned only by taking the function for a STABLE one, so that may neither write nor be [random](Plan::is_random).
     Steady,
 }
 
@@ -102,13 +123,31 @@ pub enum HiddenCatalogs {
 impl Plan {
     /// Whether it, or a member of its WITH, is an INSERT, UPDATE, DELETE or MERGE.
     pub fn changes_rows(&self) -> bool {
-        let Work::Steps(members, last) = &self.work else { return false };
-        members.iter().map(|it| &it.step).chain([last]).any(|it| matches!(it, Step::Write(_)))
+        self.all_writes().next().is_some()
+    }
+
+    /// The tables whose rows decide what those do: all but that of a plain INSERT.
+    pub fn searched_by_writes(&self) -> impl Iterator<Item = Id> {
+        self.all_writes().filter(|it| !matches!(it.kind, WriteKind::Insert(_, None))).map(|it| it.table.id)
+    }
+
+    fn all_writes(&self) -> impl Iterator<Item = &Write> {
+        let (members, last) = match &self.work {
+            Work::Steps(members, last) => (&members[..], Some(last)),
+            _ => Default::default(),
+        };
+        let steps = members.iter().map(|it| &it.step).chain(last);
+        steps.filter_map(|step| if let Step::Write(write) = step { Some(&**write) } else { None })
     }
 
     /// For one that reads no table: whether it needs none of what surrounds a statement.
     pub fn is_plain_expression(&self) -> bool {
         !self.writes && !self.is_random && self.call_sites == 0
+    }
+
+    /// Whether it makes calls before it comes to the rows that they are for.
+    pub fn calls_ahead(&self) -> bool {
+        self.callers.iter().any(|it| it.is_ahead || it.sure != Sure::All)
     }
 
     pub fn holds_tree(&self) -> bool {

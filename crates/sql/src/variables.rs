@@ -184,7 +184,7 @@ pub enum Use {
 }
 
 /// What a plan has taken from the variables.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Uses {
     pub arguments: Vec<Use>,
     /// In how many places the plan reads each. An array of which it needs only parts is not copied.

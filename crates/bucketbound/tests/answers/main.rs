@@ -30,6 +30,7 @@ mod scripts;
 mod sequences;
 mod settings;
 mod shared;
+mod turns;
 mod volatile;
 mod windows;
 mod wire;

@@ -77,7 +77,13 @@ fn arguments<'e>(call: &Call<'e>) -> Result<Vec<&'e Expr>> {
 impl Binder<'_> {
     pub(super) fn aggregate_or_window(&mut self, call: &Call) -> Result<Typed> {
         self.combines_rows = true;
+        let first = self.sites.len();
         let value = self.aggregate_or_window_by_ranks(call)?;
+        // Whether each group's arguments wait for the groups before it is up to the plan.
+        match call.over.is_none() && self.scope().keys.is_empty() {
+            true => self.sites.come_first(self.sites.since(first)),
+            false => self.sites.run_ahead(self.sites.since(first)),
+        }
         self.scope().spanning.push(value.sql.clone());
         let is_rank = matches!(value.ty, Type::Enum(_)) && ["min", "max"].contains(&&*call.name);
         Ok(if is_rank { self.unranked(value.clone(), value.ty) } else { value })

@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     catalog::{Part, Relation},
-    plan::{Construct, Direct, Slot},
+    plan::{Construct, Direct, Slot, Sure},
     sqlite::{estimates, names},
     syntax::{self, refuse},
 };
@@ -251,15 +251,16 @@ impl Binder<'_> {
     }
 
     pub(super) fn membership(&mut self, operand: &Expr, target: &InTarget, negated: bool) -> Result<Typed> {
-        if let InTarget::Subquery(_) = target {
-            self.note_quantified(operand, None);
-        }
+        let first = self.sites.len();
         // A literal may be of another type for each member, which a parameter may not.
         let may_be_literal = matches!(syntax::unparenthesized(operand), Expr::Value(_) | Expr::Tuple(_));
         let operand = self
             .inlining(may_be_literal && matches!(target, InTarget::List(_)), |binder| binder.row(operand))?;
         let list = match target {
-            InTarget::Subquery(query) => return self.in_subquery(operand, query, negated),
+            InTarget::Subquery(query) => {
+                self.doubt_operand(first);
+                return self.in_subquery(operand, query, negated);
+            }
             InTarget::List(list) if !list.is_empty() => list,
             _ => fail!(SYNTAX_ERROR, "syntax error after IN"),
         };
@@ -302,8 +303,20 @@ impl Binder<'_> {
         Ok(negate(in_turn(tests, "OR"), negated))
     }
 
+    /// PostgreSQL may work out what it compares with a subquery's rows once for each of them.
+    fn doubt_operand(&mut self, first_site: usize) {
+        self.sites.doubt(self.sites.since(first_site), Sure::None);
+    }
+
     fn in_subquery(&mut self, operand: Vec<Typed>, query: &ast::Query, negated: bool) -> Result<Typed> {
+        let (first, references) = (self.sites.len(), self.references());
         let (query, runs_once) = self.expression_subquery(query)?;
+        let is_correlated = self.references() > references;
+        if !is_correlated {
+            self.sites.come_first(self.sites.since(first));
+            self.sites.note_correlation(first, false, true);
+        }
+        self.sites.as_list(first, !is_correlated);
         self.limited_lists += usize::from(query.is_limited);
         let is_plain = !(runs_once
             || query.closed
@@ -359,19 +372,20 @@ impl Binder<'_> {
     /// `operand name ANY (set)`, or ALL.
     pub(super) fn quantified(&mut self, operand: &Expr, name: &str, set: &Expr, any: bool) -> Result<Typed> {
         let is_membership = name == if any { "=" } else { "<>" };
-        if let Expr::Subquery(query) = set {
-            self.note_quantified(operand, Some(&**query).filter(|_| !(is_membership && any)));
-        }
+        let first = self.sites.len();
         let is_name = matches!(operand, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
         let (used, mut operand) = (self.used.len(), self.row(operand)?);
         let is_category = is_name && self.used.get(used).is_some_and(|&part| self.is_category(part));
+        if let Expr::Subquery(_) = set {
+            self.doubt_operand(first);
+        }
         let references = self.references();
         let array = match set {
             Expr::Subquery(query) if is_membership => {
                 return self.in_subquery(operand, query, !any);
             }
             _ if operand.len() > 1 => return refuse("ANY or ALL on a row"),
-            Expr::Subquery(query) => self.array_of(query)?,
+            Expr::Subquery(query) => self.array_of(query, false)?,
             array => self.expression(array)?,
         };
         let Some(operand) = operand.pop() else { return refuse("an empty row") };

@@ -27,11 +27,21 @@ impl Binder<'_> {
             let query = binder.nested(QUERY_DEPTH, |binder| binder.body(body))?;
             if query.locks { Err(nothing_to_lock()) } else { Ok(binder.open(query)) }
         };
+        let first = self.sites.len();
         let mut result = arm(self, body)?;
         // What closes the chain, if another term may join it.
         let mut end = String::new();
         for (at, (operator, quantifier, right)) in chain.into_iter().rev().enumerate() {
+            let left_sites = self.sites.since(first);
             let mut right = arm(self, right)?;
+            self.sites.follow(left_sites.end);
+            // PostgreSQL reads the smaller side first.
+            if *operator == SetOperator::Intersect {
+                self.sites.shuffle(left_sites);
+            }
+            if *operator != SetOperator::Union || *quantifier != SetQuantifier::All {
+                self.sites.come_first(self.sites.since(first));
+            }
             let (before, counted) =
                 (result.values(), *quantifier == SetQuantifier::All && *operator != SetOperator::Union);
             let quantifier = if counted { &SetQuantifier::Distinct } else { quantifier };

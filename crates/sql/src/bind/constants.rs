@@ -532,9 +532,10 @@ impl Binder<'_> {
 
     /// Binds something a second time.
     pub(super) fn unlisted<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        let earlier = self.constants.found.len();
+        let (earlier, sites) = (self.constants.found.len(), self.sites.len());
         let bound = bind(self);
         self.constants.found.truncate(earlier);
+        self.sites.take(sites);
         bound
     }
 

@@ -416,13 +416,18 @@ impl Binder<'_> {
     }
 
     fn exists(&mut self, query: &ast::Query, negated: bool) -> Result<Typed> {
+        let first = self.sites.len();
         let (query, runs_once) = self.expression_subquery(query)?;
+        self.sites.cut_short(first);
+        self.sites.within_row(first);
         self.constants.note_exists(&query);
         Ok(negate(boolean(self.once(format!("(EXISTS ({}))", query.sql()), runs_once)), negated))
     }
 
     fn scalar_subquery(&mut self, query: &ast::Query) -> Result<Typed> {
+        let first = self.sites.len();
         let (query, runs_once) = self.expression_subquery(query)?;
+        self.sites.within_row(first);
         let output = query.only_value()?;
         // SQLite would take the first row and ignore the rest.
         let sql = match query.at_most_one_row {

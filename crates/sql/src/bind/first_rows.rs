@@ -19,7 +19,7 @@ use crate::sqlite::layout;
 const TRIED: usize = 1000;
 const MOST_BYTES: usize = 2000;
 /// Stands for the rows up to the end of the page, until its LIMIT has been bound. SQLite takes -1 for all.
-const WANTED: &str = "(-1/*wanted*/)";
+pub const WANTED: &str = "(-1/*wanted*/)";
 const FOUND: &str = "\"the first rows\"";
 
 /// Tells a query how many rows it wants. `limit` is negative if that is all.

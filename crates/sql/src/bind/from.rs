@@ -3,7 +3,7 @@
 use sqlparser::ast::{
     self, BinaryOperator, Expr, JoinConstraint, JoinOperator, TableAlias, TableFactor, TableWithJoins,
 };
-use values::{Result, SqlError, Type, fail};
+use values::{Result, SqlError, Type, Volatility, fail};
 
 use super::{
     Binder, Field, Place, QUERY_DEPTH, Typed, barrier,
@@ -165,6 +165,7 @@ impl Binder<'_> {
         Ok((sql, left))
     }
 
+    #[inline(never)]
     fn join(
         &mut self,
         mut left: Namespace,
@@ -229,8 +230,9 @@ impl Binder<'_> {
         left.extend(right)?;
         left.visible.splice(..0, merged);
         if let JoinConstraint::On(condition) = constraint {
-            let scope = Scope::new(left, Clause::JOIN);
+            let (scope, first) = (Scope::new(left, Clause::JOIN), self.sites.len());
             let (bound, scope) = self.within(scope, |binder| binder.filter(condition, "JOIN/ON"))?;
+            self.sites.shuffle(self.sites.since(first));
             if kind.keeps_left && kind.keeps_right && scope.references > 0 && !has_equality(condition) {
                 // PostgreSQL refuses this too.
                 return refuse("a FULL JOIN without an equality among its conditions");
@@ -355,6 +357,43 @@ impl Binder<'_> {
         }
     }
 
+    /// The rows of a member of a WITH, if one has this name.
+    #[inline(never)]
+    fn member_source(&mut self, name: &str) -> Result<Option<Source>> {
+        let is_row_by_row = self.is_row_by_row;
+        let Some(member) = self.member_named(name)? else { return Ok(None) };
+        member.references += usize::from(is_row_by_row || !matches!(member.rows, Rows::Inlined(..)));
+        let (is_sorted, keys, may_narrow) =
+            (member.is_sorted, member.keys.clone(), member.narrowings.is_some());
+        let (mut fields, rows, outline) =
+            (member.fields.clone(), member.rows.clone(), member.outline.clone());
+        let (sites, streamed) = (member.sites.clone(), member.streamed);
+        fields.iter_mut().for_each(if may_narrow { Field::keep_only_group_key } else { Field::close_inlets });
+        self.constants.found.extend(outline);
+        self.sites.add_copies(sites);
+        self.volatility = self.volatility.max(streamed.unwrap_or(Volatility::Immutable));
+        let behind = Vec::from_iter(fields.iter().map(|field| field.behind.clone()));
+        let source = self.new_source();
+        let named =
+            |name, kind| Source { sql: format!("{name} {source}"), kind, fields: seen_as(&source, &fields) };
+        let mut source = match rows {
+            Rows::Named(name, bytes) => {
+                self.copied_bytes += bytes;
+                Ok(named(name, Kind::Computed))
+            }
+            Rows::Recursing(name) => Ok(named(name, Kind::Recursion)),
+            Rows::Inlined(_, sql) if !is_row_by_row => Ok(named(format!("({sql})"), Kind::Computed)),
+            Rows::Member(index) | Rows::Inlined(index, _) => {
+                Ok(self.shelved(&format!("{}({index})", names::MEMBER), fields, false))
+            }
+            Rows::None => refuse(format_args!("reading WITH query \"{name}\", which has no RETURNING,")),
+        }?;
+        source.fields.iter_mut().zip(behind).for_each(|(field, behind)| field.behind = behind);
+        self.sorted.extend(is_sorted.then(|| joins::alias(&source.sql).into()));
+        self.summaries.extend(keys.map(|keys| (joins::alias(&source.sql).into(), keys)));
+        Ok(Some(source))
+    }
+
     /// What a name in FROM stands for, and the name of its schema if it has one.
     fn named(
         &mut self,
@@ -363,43 +402,9 @@ impl Binder<'_> {
         joining: &mut Joining,
     ) -> Result<(Source, Option<String>)> {
         let Name { schema, name } = written;
-        let is_row_by_row = self.is_row_by_row;
         if schema.is_none()
-            && let Some(member) = self.member_named(name)?
+            && let Some(source) = self.member_source(name)?
         {
-            member.references += usize::from(is_row_by_row || !matches!(member.rows, Rows::Inlined(..)));
-            let (is_sorted, keys, may_narrow) =
-                (member.is_sorted, member.keys.clone(), member.narrowings.is_some());
-            let (mut fields, rows, outline) =
-                (member.fields.clone(), member.rows.clone(), member.outline.clone());
-            fields.iter_mut().for_each(if may_narrow {
-                Field::keep_only_group_key
-            } else {
-                Field::close_inlets
-            });
-            self.constants.found.extend(outline);
-            let behind = Vec::from_iter(fields.iter().map(|field| field.behind.clone()));
-            let source = self.new_source();
-            let named = |name, kind| Source {
-                sql: format!("{name} {source}"),
-                kind,
-                fields: seen_as(&source, &fields),
-            };
-            let mut source = match rows {
-                Rows::Named(name, bytes) => {
-                    self.copied_bytes += bytes;
-                    Ok(named(name, Kind::Computed))
-                }
-                Rows::Recursing(name) => Ok(named(name, Kind::Recursion)),
-                Rows::Inlined(_, sql) if !is_row_by_row => Ok(named(format!("({sql})"), Kind::Computed)),
-                Rows::Member(index) | Rows::Inlined(index, _) => {
-                    Ok(self.shelved(&format!("{}({index})", names::MEMBER), fields, false))
-                }
-                Rows::None => refuse(format_args!("reading WITH query \"{name}\", which has no RETURNING,")),
-            }?;
-            source.fields.iter_mut().zip(behind).for_each(|(field, behind)| field.behind = behind);
-            self.sorted.extend(is_sorted.then(|| joins::alias(&source.sql).into()));
-            self.summaries.extend(keys.map(|keys| (joins::alias(&source.sql).into(), keys)));
             return Ok((source, None));
         }
         if let Some((handles, fields)) = self.transition_table(written)? {
@@ -558,10 +563,13 @@ impl Binder<'_> {
         joining: &mut Joining,
     ) -> Result<Source> {
         let (body, is_one_select) = (&query.body, super::unread::is_one_select(&query.body)?);
+        let (first, references) = (self.sites.len(), self.references());
         let ((mut query, mut locked), scope) = self
             .within(Scope::new(lateral, Clause::Plain("FROM")), |binder| {
                 binder.subquery_under(query, &joining.locks)
             })?;
+        self.sites.as_entry(first, joining.is_join, scope.references > 0);
+        self.sites.note_correlation(first, scope.references > 0 || self.references() > references, true);
         let mut behind = Behind::constants_of(&query, body)?;
         if is_one_select {
             self.constants.take_outputs(&query, &mut behind);
@@ -579,6 +587,7 @@ impl Binder<'_> {
         Ok(source)
     }
 
+    #[inline(never)]
     fn marked_source(
         &mut self,
         mut query: Query,
@@ -682,6 +691,7 @@ impl Binder<'_> {
     ) -> Result<Source> {
         let scope = Scope::new(before.clone(), Clause::Plain("functions in FROM"));
         let (references, comes_first) = (self.references(), std::mem::take(&mut self.may_call_first));
+        let first = self.sites.len();
         let (arguments, scope) = self.within(scope, |binder| binder.arguments_for(name, arguments))?;
         let (is_lateral, is_volatile) = (scope.references > 0, most_volatile(&arguments).is_volatile());
         if let Some(Callee::Own(object, function, arguments)) = self.callee(name, &arguments, names)? {
@@ -702,10 +712,14 @@ impl Binder<'_> {
                     it.inline_rows(object, function, arguments.clone(), &column)
                 })?,
             };
+            if !was_output {
+                self.sites.come_first(self.sites.since(first));
+            }
             let query = match pasted {
                 None => {
                     let (handles, fields) =
                         self.interpreted_rows(object, function, &arguments, &column, comes_first)?;
+                    self.sites.come_first(self.sites.since(first));
                     let handles = self.once(handles, !is_lateral && self.references() == references);
                     let Source { sql, kind: _, fields } = self.shelved(&handles, fields, true);
                     joining.keeps_order |= is_lateral && function.volatility == 'v';
@@ -714,6 +728,7 @@ impl Binder<'_> {
                 Some(query) if runs_whole && !is_lateral && !self.is_outline => self.materialized(query),
                 Some(query) => query,
             };
+            self.sites.as_entry(first, joining.is_join, is_lateral);
             let mut source = match self.is_outline {
                 true => Source { sql: query.rest, kind: Kind::Computed, fields: query.outputs },
                 false => Source { kind: Kind::Computed, ..self.query_source(query, is_lateral, joining) },
@@ -735,6 +750,8 @@ impl Binder<'_> {
             || self.common_tables.iter().any(|member| member.is_correlated);
         let mut source =
             self.function_rows(&name.name, arguments, with_ordinality, alias, is_lateral, is_correlated)?;
+        self.sites.come_first(self.sites.since(first));
+        self.sites.as_entry(first, joining.is_join, is_lateral);
         joining.keeps_order |= is_volatile && is_lateral;
         joining.is_lateral |= is_lateral;
         if is_volatile && !is_lateral {

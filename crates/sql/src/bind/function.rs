@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     catalog::{Id, Name},
-    plan::{Construct, Direct, Slot},
+    plan::{self, Construct, Direct, Slot},
     sqlite::names,
     statement::DECLARED,
     syntax::{self, refuse},
@@ -85,7 +85,7 @@ impl Binder<'_> {
         let (mut names, reads) = (Vec::new(), self.reads_of_variables());
         let arguments = match call.form {
             Form::Bare => return self.keyword_function(name),
-            Form::Subquery(query) if call.is_keyword("array") => return self.array_of(query),
+            Form::Subquery(query) if call.is_keyword("array") => return self.array_of(query, true),
             Form::List(list)
                 if call
                     .schema
@@ -412,12 +412,21 @@ impl Binder<'_> {
         }
         let arguments = self.coerce_all(arguments, builtin.args)?;
         self.tries_advisory_lock |= name.starts_with("pg_try_advisory_xact_lock");
+        let recalls = ["currval", "lastval"].contains(&name) && self.variables.is_some();
+        let is_output = self.scope().clause == Clause::Outputs;
         let own = match builtin.has_effects {
             // Taking such a lock early, or for a row too many, can only make others wait.
             true if name.starts_with("pg_advisory_xact_lock") => Volatility::Volatile,
             true => Volatility::Effectful,
+            false if recalls && is_output && !self.scope().names.relations.is_empty() => Volatility::Volatile,
             false => Volatility::Stable,
         };
+        match name {
+            "pg_notify" => self.sites.add(plan::Callee::Notify),
+            _ if builtin.draws => self.sites.add(plan::Callee::Draw),
+            _ if recalls => self.sites.add(plan::Callee::Currval),
+            _ => {}
+        }
         let volatility = own.max(most_volatile(&arguments));
         self.note(own);
         self.writes |= builtin.draws;
@@ -430,9 +439,7 @@ impl Binder<'_> {
             });
         }
         // SQLite would work it out only once.
-        let may_move = ["currval", "lastval"].contains(&name)
-            && self.variables.is_some()
-            && (self.scope().clause == Clause::Outputs || self.writes || self.calls_volatile_code());
+        let may_move = recalls && (is_output || self.writes || self.calls_volatile_code());
         let sql = call(
             if builtin.has_effects || may_move { names::BUILTIN_VOLATILE } else { names::BUILTIN },
             name,
@@ -491,8 +498,11 @@ impl Binder<'_> {
         self.function("array_cat", halves)
     }
 
-    pub(super) fn array_of(&mut self, query: &ast::Query) -> Result<Typed> {
+    /// PostgreSQL makes all of an `ARRAY`, but for ANY and ALL it stops at the row that decides.
+    pub(super) fn array_of(&mut self, query: &ast::Query, is_read_whole: bool) -> Result<Typed> {
+        let first = self.sites.len();
         let (query, runs_once) = self.expression_subquery(query)?;
+        self.sites.as_list(first, is_read_whole);
         let output = query.only_value()?;
         let gather = values::aggregate("array_agg", &[output.ty])?;
         let elements = call(names::FOLD, &gather.symbol(), &[output.moved_to("c0".into())]);

@@ -61,7 +61,7 @@ impl Field {
 }
 
 impl Binder<'_> {
-    fn is_read_as_table(&self) -> bool {
+    pub(super) fn is_read_as_table(&self) -> bool {
         self.open_members > 0 || matches!(&self.scopes[..], [.., it, _] if it.clause == Clause::Plain("FROM"))
     }
 

@@ -14,7 +14,7 @@ use super::{
     postponed::columns_in,
     scope::{Clause, Scope},
 };
-use crate::{plan::Calls, sqlite::names};
+use crate::{plan::Sure, sqlite::names};
 
 /// Each level of subqueries may double a spelling.
 const MOST_BYTES: usize = 16 << 10;
@@ -206,7 +206,7 @@ impl Binder<'_> {
         }
         for Inlet { mark, sql, is_guarded, takes, is_computed: _ } in filled {
             if takes == Takes::None {
-                self.calls = Calls::Uncertain;
+                self.sites.doubt(self.sites.since(self.joins.first_site), Sure::None);
                 continue;
             }
             // One that may fail stays behind the subquery's own conditions, which may be its guards.
@@ -275,8 +275,9 @@ impl Binder<'_> {
             return;
         }
         let (mark, mut is_open) = (self.new_source(), false);
-        for (at, field) in outputs.iter_mut().enumerate().filter(|(_, it)| !it.value.volatility.is_volatile())
-        {
+        // A function that we only take for STABLE is VOLATILE to PostgreSQL.
+        let is_steady = |it: &Typed| !it.volatility.is_volatile() && !it.sql.contains(names::STORED_VOLATILE);
+        for (at, field) in outputs.iter_mut().enumerate().filter(|(_, it)| is_steady(&it.value)) {
             let own = &field.value.sql;
             // In SQLite a collation would rise through whatever the reader makes of the value, but not out of a subquery.
             let sql = if own.contains("COLLATE") { format!("(SELECT {own})") } else { own.clone() };
@@ -296,7 +297,16 @@ impl Binder<'_> {
         }
         if is_open {
             let own = filter.strip_prefix(" WHERE ").unwrap_or("1");
-            *filter = format!(" WHERE /*first {mark}*/({own})/*last {mark}*/");
+            // PostgreSQL takes stored code to cost more than any of the reader's conditions.
+            let tests = super::few::operands(own, " AND ");
+            let cheap = tests.iter().take_while(|it| !it.contains(names::STORED_VOLATILE)).count();
+            *filter = match tests.split_at(cheap) {
+                (before, after @ [_, ..]) => {
+                    let before = super::join(before.iter().chain(&["1"]), " AND ");
+                    format!(" WHERE /*first {mark}*/({before})/*last {mark}*/ AND ({})", after.join(" AND "))
+                }
+                _ => format!(" WHERE /*first {mark}*/({own})/*last {mark}*/"),
+            };
         }
     }
 }

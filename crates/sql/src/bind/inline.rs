@@ -262,7 +262,7 @@ impl<'a> Binder<'a> {
         function: &Function,
         paste: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<Option<T>> {
-        let earlier = self.interpreted.len();
+        let (earlier, sites) = (self.interpreted.len(), self.sites.len());
         let pasted = paste(self);
         let needs_path = || match &pasted {
             Ok(_) => self.interpreted_since(earlier).any(|it| !search_path::has_own_path(it)),
@@ -272,6 +272,7 @@ impl<'a> Binder<'a> {
         };
         if search_path::has_own_path(function) && !self.may_be_indexed(function) && needs_path() {
             self.interpreted.truncate(earlier);
+            self.sites.take(sites);
             return Ok(None);
         }
         pasted.map(Some)

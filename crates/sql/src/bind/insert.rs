@@ -118,7 +118,9 @@ impl<'a> Binder<'a> {
                 NewRows::Values(rows, order)
             }
             Some(query) => {
+                let first = self.sites.len();
                 let query = self.query_of(&query)?;
+                self.sites.hand_on(first);
                 let input = |(at, value): (usize, Typed)| match value.ty {
                     Type::Unknown => Some(value),
                     ty => Some(Typed {

@@ -28,7 +28,7 @@ use super::{
 use crate::{
     catalog::{Name, Part},
     objects::Defined,
-    plan::{Direct, Late, LateRows, Member, Slot, Step},
+    plan::{self, Direct, Late, LateRows, Member, Slot, Step, Sure},
     sqlite::names,
     syntax::refuse,
     system::{self, Alias, row_types},
@@ -64,8 +64,16 @@ impl<'a> Binder<'a> {
             let what = "a function in PL/pgSQL, or of several statements, in an index or a generated column,";
             return Err(SqlError::unsupported(what, "Write it as one query, in LANGUAGE sql."));
         }
+        let is_steady = self.are_calls_steady || self.steady.contains(&object.id);
+        if function.volatility == 'v' {
+            let first = self.sites.len();
+            self.sites.add(plan::Callee::Stored(object.id));
+            if is_steady {
+                self.sites.doubt(self.sites.since(first), Sure::Steady);
+            }
+        }
         let own = match function.volatility {
-            'v' if !self.are_calls_steady => Volatility::Effectful,
+            'v' if !is_steady => Volatility::Effectful,
             'i' if self.is_outline => Volatility::Immutable,
             _ => Volatility::Stable,
         };
@@ -335,6 +343,7 @@ impl<'a> Binder<'a> {
         if clauses.members.iter().any(|member| super::write::writing(&member.query.body).is_some())
             || (select.distinct || !select.distinct_on.is_empty() || clauses.offset.is_some())
             || keys.iter().zip(&numbers).any(is_key)
+            || super::effects::only_lists_sets(select.outputs)
             || items().any(|(_, expr)| must_stay(expr))
         {
             return Ok(None);
@@ -470,6 +479,8 @@ impl<'a> Binder<'a> {
     ) -> Result<Bound> {
         self.writes_between_rows = true;
         let mut query = self.query(inner)?;
+        self.sites.hand_on(0);
+        self.sites.shuffle(self.sites.since(0));
         if query.outputs.iter().any(|field| field.value.alias.is_some()) {
             query = self.open(query);
         }

@@ -53,6 +53,8 @@ pub struct Joins {
     pub is_whole_statement: bool,
     /// The query has a LIMIT of its own.
     pub is_limited: bool,
+    /// Where the sites of its volatile calls begin.
+    pub first_site: usize,
     /// The alias of each left join's right side, with its ON.
     pub left_ons: Vec<(String, String)>,
     pub unnested: Vec<super::left::Unnested>,
@@ -536,6 +538,7 @@ impl Binder<'_> {
     /// A FULL JOIN on equalities, as two left joins to the keys that either side has. A key with a NULL in it
     /// matches nothing, so it is listed for its own side alone. If ON asks more of a pair, so is every key: the left's
     /// give a left join, and the right's give the rows that this lacks. `conditions` is where those of its ON begin.
+    #[inline(never)]
     pub(super) fn full_join(&mut self, left: &str, right: &str, conditions: usize) -> Option<String> {
         let entry = self.joins.entries.last().filter(|entry| entry.sql == right)?;
         let is_on_left = |sql: &str| {

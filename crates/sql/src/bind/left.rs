@@ -127,6 +127,7 @@ impl Binder<'_> {
     /// For the left join that has just been bound, whose right side has these entries. The conditions of that side and of the join
     /// itself begin at `first_condition`. `a LEFT JOIN (b JOIN c ON p) ON q` has the rows of `a LEFT JOIN b ON q AND EXISTS (c WHERE p)
     /// LEFT JOIN c ON p`, if a NULL in `b` fails `p`.
+    #[inline(never)]
     pub(super) fn unnested(
         &self,
         right: &str,

@@ -174,6 +174,7 @@ impl Binder<'_> {
     }
 
     /// As in PostgreSQL, a subquery locks its rows itself if it has a limit or a clause of its own.
+    #[inline(never)]
     pub(super) fn locking(&mut self, mut query: Query, written: &Clauses) -> Result<Query> {
         query.locks = written.locks.iter().any(|clause| !clause.is_inherited || written.is_limited());
         if !query.locks || query.locked.is_empty() {

@@ -47,6 +47,7 @@ impl<'a> Binder<'a> {
         let (table, own) = (target.table, self.new_source());
         self.note_indexes(table);
         self.joins = Default::default();
+        self.joins.first_site = self.sites.len();
         let mut joined = format!("{} {own}", self.rows_of(table, is_only)?);
         if target.policies.is_some() {
             joined = super::barrier::around(&joined, Some(table), "1");
@@ -67,6 +68,8 @@ impl<'a> Binder<'a> {
             }
             binder.condition(on, "JOIN/ON")
         })?;
+        self.keep_orders(&mut from, &mut String::new(), false)?;
+        self.sites.shuffle(self.sites.since(self.joins.first_site));
         let mut inputs = Vec::from_iter(
             (0..layout::row_types(table).len()).map(|at| Place::Source(&own).value(table, at)),
         );

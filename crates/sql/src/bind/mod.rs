@@ -56,6 +56,7 @@ mod sorted;
 mod system;
 mod target;
 mod trigger;
+mod turns;
 mod types;
 mod unread;
 mod variable;
@@ -97,9 +98,7 @@ use crate::{
     catalog::{Catalog, Id, Name, Part, Relation, STORED_PATH, ViewSource},
     define::tree::Upkeep,
     parse::Tree,
-    plan::{
-        Calls, Construct, Direct, Explained, HiddenCatalogs, Labelled, Pin, Plan, Scalar, Slot, Sql, Work,
-    },
+    plan::{Construct, Direct, Explained, HiddenCatalogs, Labelled, Pin, Plan, Scalar, Slot, Sql, Work},
     rights::{Authority, Demands},
     schema::Schema,
     sqlite::{draft, layout, names},
@@ -353,8 +352,9 @@ pub struct Binder<'a> {
     variables: Option<&'a Taking<'a>>,
     /// The function of each call that is interpreted.
     interpreted: Vec<Id>,
-    calls: Calls,
-    /// See [`Calls::Steady`].
+    sites: turns::Sites,
+    /// The VOLATILE functions that are taken for [STABLE ones](crate::plan::Sure::Steady), and whether all are.
+    steady: Vec<Id>,
     are_calls_steady: bool,
     is_random: bool,
     /// How many of `reads` are over before the first of those calls.
@@ -488,7 +488,8 @@ impl<'a> Binder<'a> {
             is_checking_function: false,
             variables: None,
             interpreted: Vec::new(),
-            calls: Calls::Exact,
+            sites: Default::default(),
+            steady: Vec::new(),
             are_calls_steady: false,
             is_random: false,
             finished_reads: 0,
@@ -700,7 +701,7 @@ pub fn plan(
         reads: plan.reads.clone(),
         reads_among_calls: plan.reads_among_calls.clone(),
         call_sites: plan.call_sites,
-        calls: plan.calls,
+        callers: plan.callers.clone(),
         work: Work::Explain(Box::new(Explained { plan, runs, format: options.format, entries })),
     })
 }
@@ -714,7 +715,10 @@ pub fn plan_inside<'a>(
     variables: &'a Taking<'a>,
 ) -> Result<Plan> {
     syntax::refuse_any(&[(matches!(**tree, Tree::Explain(..)), "EXPLAIN in stored code")])?;
+    let uses = variables.uses.borrow().clone();
     let binder = || {
+        // A binder has a parameter for each argument that has been taken, so each try begins with none.
+        variables.uses.replace(uses.clone());
         Ok(Binder {
             variables: Some(variables),
             authority: Some(authority),
@@ -725,26 +729,36 @@ pub fn plan_inside<'a>(
     Ok(plan_somehow(binder, schema, tree)?.0)
 }
 
-/// Few functions are marked, and most that are VOLATILE only compute. So a statement that is refused gets a second try as if they
-/// were STABLE, and is refused as it runs if one turns out not to be.
+/// Few functions are marked, and most that are VOLATILE only compute. So a statement that is refused is tried again as if some
+/// were STABLE, and is refused as it runs if one of those turns out not to be.
 fn plan_somehow<'a>(
-    binder: impl Fn() -> Result<Binder<'a>>,
+    new_binder: impl Fn() -> Result<Binder<'a>>,
     schema: &Schema,
     tree: &Arc<Tree>,
 ) -> Result<(Plan, Vec<Labelled>)> {
-    let is_refusal = |error: &values::SqlError| error.state == values::SqlState::NOT_SUPPORTED;
-    match plan_with(binder()?, schema, tree) {
-        Err(refusal) if is_refusal(&refusal) && schema.has_stored_code => {
-            plan_with(Binder { are_calls_steady: true, ..binder()? }, schema, tree)
-                .map_err(|error| if is_refusal(&error) { refusal } else { error })
+    let (mut steady, mut first_refusal) = (Vec::new(), None);
+    loop {
+        let mut binder = Binder { steady: steady.clone(), ..new_binder()? };
+        match bind(&mut binder, schema, tree) {
+            Err(refusal) if refusal.state == values::SqlState::NOT_SUPPORTED => {
+                let refusal = first_refusal.take().unwrap_or(refusal);
+                let is_volatile = |&id: &Id| interpreted::has_volatile(binder.catalog, &[id]);
+                if !turns::add_steady(&mut steady, binder.interpreted.iter().copied().filter(is_volatile)) {
+                    return Err(refusal);
+                }
+                first_refusal = Some(refusal);
+            }
+            bound => return plan_with(binder, bound?),
         }
-        planned => planned,
     }
 }
 
-fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(Plan, Vec<Labelled>)> {
-    let (arguments, path) = (binder.arguments, &*binder.path.clone());
-    let (command, work, fields) = match &**tree {
+/// What a statement does, and its result's columns if it has a result.
+type Bound = (Command, Work, Option<Vec<Field>>);
+
+fn bind(binder: &mut Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<Bound> {
+    let path = &*binder.path.clone();
+    Ok(match &**tree {
         Tree::Explain(..) => unreachable!("only a query or a write is explained"),
         Tree::Upkeep(upkeep) => {
             binder.lock_tables(upkeep);
@@ -776,8 +790,11 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         }
         Tree::Definition(definition, _) => (definition.command(), Work::Define(tree.clone()), None),
         Tree::Parsed(statement) => binder.statement(schema, statement)?,
-    };
+    })
+}
 
+fn plan_with(mut binder: Binder, (command, work, fields): Bound) -> Result<(Plan, Vec<Labelled>)> {
+    let arguments = binder.arguments;
     binder.check_populated()?;
     binder.bringing.check()?;
     let Binder { mut parameters, untyped, mut pinned, constants, writes, locks_rows, copied, .. } = binder;
@@ -849,7 +866,7 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         reads_among_calls: binder.reads[binder.finished_reads..].into(),
         reads: binder.reads,
         call_sites: binder.interpreted.len(),
-        calls: if binder.are_calls_steady { Calls::Steady } else { binder.calls },
+        callers: binder.sites.into_callers()?,
         types: fields.iter().flatten().map(|field| field.value.ty).collect(),
         writes: writes || binder.notifies || matches!(work, Work::Define(_)),
         only_notifies: binder.notifies && !writes,

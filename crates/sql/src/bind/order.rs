@@ -4,8 +4,8 @@ use sqlparser::ast::{Expr, OrderByExpr, OrderByOptions, OrderBySort, UnaryOperat
 use values::{Result, SqlError, Type, Value, Volatility, fail};
 
 use super::{
-    Binder, Field, Typed, aggregate::Window, clauses::foreign, expression::negated_number, join,
-    postponed::inputs_of, query::Query,
+    Binder, Field, Typed, aggregate::Window, clauses::foreign, expression::negated_number,
+    first_rows::WANTED, join, postponed::inputs_of, query::Query,
 };
 use crate::{
     plan::Direct,
@@ -99,49 +99,63 @@ impl Binder<'_> {
         &mut self,
         mut query: Query,
         distinct_on: Vec<SortKey>,
-        order: Vec<SortKey>,
+        mut order: Vec<SortKey>,
+        is_limited: bool,
     ) -> Result<Query> {
         let is_key =
             |at: usize| query.distinct || order.iter().chain(&distinct_on).any(|key| key.output == Some(at));
-        let draws_late =
-            |at: &usize| query.outputs[*at].value.volatility == Volatility::Effectful && !is_key(*at);
-        let draws: Vec<_> = (0..query.outputs.len()).filter(draws_late).collect();
-        if !distinct_on.is_empty() {
-            return if draws.is_empty()
-                || order.is_empty() && self.draws_from.is_empty() && !self.interpreted.is_empty()
-            {
-                self.first_of_each(query, distinct_on, order)
-            } else {
-                Err(draws_out_of_order())
+        let is_late = |at: &usize| query.outputs[*at].value.volatility.is_volatile() && !is_key(*at);
+        let late = Vec::from_iter((0..query.outputs.len()).filter(is_late));
+        let has_effects = |&at: &usize| query.outputs[at].value.volatility == Volatility::Effectful;
+        // PostgreSQL makes such calls for the rows in their sorted order, and SQLite would as it finds them.
+        if !late.is_empty() && !order.is_empty() {
+            let spanning = std::mem::take(&mut self.scope().spanning);
+            let mut inputs = Vec::new();
+            for at in late {
+                match inputs_of(&query.outputs[at].value.sql, &spanning) {
+                    Some(places) => inputs.push((at, places)),
+                    None if has_effects(&at) => return Err(draws_out_of_order()),
+                    None => {}
+                }
+            }
+            // SQLite keeps this order, because the query is limited, or `wrap` makes it so.
+            let sort = |binder: &mut Self, mut query: Query| {
+                if !distinct_on.is_empty() {
+                    return binder.first_of_each(query, distinct_on, order);
+                }
+                query.rest += &order_clause(&order);
+                if is_limited {
+                    query.rest += &format!(" LIMIT {WANTED} OFFSET 0");
+                }
+                Ok(Query { is_limited, ..query })
             };
-        } else if !draws.is_empty() && !order.is_empty() {
-            return self.draw_after_sorting(query, &order, &draws);
+            return Ok(Query { closed: true, ..self.work_out_later(query, inputs, sort)? });
+        } else if !distinct_on.is_empty() {
+            return match late.iter().any(has_effects)
+                && (!self.draws_from.is_empty() || self.interpreted.is_empty())
+            {
+                true => Err(draws_out_of_order()),
+                false => self.first_of_each(query, distinct_on, order),
+            };
         }
         if query.distinct {
             query = self.resolve_outputs(query)?;
             query.values().iter().try_for_each(|value| comparable_key(value).map(drop))?;
-            if query.outputs.iter().any(|field| field.value.volatility.is_volatile()) {
-                // SQLite may group by the outputs, and then evaluate them again.
-                query = Query { distinct: true, ..self.wrap(Query { distinct: false, ..query }) };
+            let has_effects = query.volatility == Volatility::Effectful;
+            if has_effects || query.outputs.iter().any(|field| field.value.volatility.is_volatile()) {
+                // SQLite may group by the outputs, and then evaluate them again. Or it gives the first before it has seen the rest.
+                let all = Query { distinct: false, ..query };
+                query = Query {
+                    distinct: true,
+                    ..if has_effects { self.materialized(all) } else { self.wrap(all) }
+                };
+                for key in &mut order {
+                    key.value = query.outputs[key.output.expect("DISTINCT sorts by outputs")].value.clone();
+                }
             }
         }
         query.rest += &order_clause(&order);
         Ok(Query { closed: query.distinct || !order.is_empty(), ..query })
-    }
-
-    /// PostgreSQL numbers rows in their sorted order, and SQLite would as it finds them.
-    fn draw_after_sorting(&mut self, mut query: Query, order: &[SortKey], draws: &[usize]) -> Result<Query> {
-        let spanning = std::mem::take(&mut self.scope().spanning);
-        let mut late = Vec::new();
-        for &at in draws {
-            late.push((
-                at,
-                inputs_of(&query.outputs[at].value.sql, &spanning).ok_or_else(draws_out_of_order)?,
-            ));
-        }
-        // SQLite keeps this order, because `wrap` gives a volatile query a limit.
-        query.rest += &order_clause(order);
-        Ok(Query { closed: true, ..self.work_out_later(query, late) })
     }
 
     /// The output that a key names by its number.

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use values::Type;
+use values::{Result, Type};
 
 use super::{Binder, Field, SQL_BYTES_PER_STEP, Typed, joins::reads_a_row, query::Query, scope::Kind};
 use crate::sqlite::names;
@@ -69,9 +69,9 @@ pub fn inputs_of(sql: &str, spanning: &[String]) -> Option<Vec<Range<usize>>> {
 impl Binder<'_> {
     /// The query gives the columns that those outputs read, and another works them out from its rows.
     #[inline(never)]
-    pub(super) fn postpone_subqueries(&mut self, mut query: Query, is_fenced: bool) -> Query {
+    pub(super) fn postpone_subqueries(&mut self, mut query: Query, is_fenced: bool) -> Result<Query> {
         if query.volatility.is_volatile() || !query.with.is_empty() || !query.locked.is_empty() {
-            return query;
+            return Ok(query);
         }
         // Beside a subquery there may be an aggregate or a window, unless the query has none. A cell of the shelf
         // must be seen where it is read, or it would pass for unread.
@@ -84,21 +84,23 @@ impl Binder<'_> {
         let late = Vec::from_iter(late.map(|(at, field)| (at, outer_columns(&field.value.sql))));
         let width = query.outputs.len() + late.iter().map(|(_, places)| places.len()).sum::<usize>();
         if late.is_empty() || width > MOST_COLUMNS {
-            return query;
+            return Ok(query);
         }
         let mut outputs = query.outputs.clone();
         query.rest += if is_fenced { "" } else { " OFFSET 0" };
-        let outer = self.work_out_later(query, late);
+        let outer = self.work_out_later(query, late, |_, query| Ok(query))?;
         outputs.iter_mut().zip(outer.outputs).for_each(|(field, seen)| field.value = seen.value);
-        Query { outputs, closed: true, ..outer }
+        Ok(Query { outputs, closed: true, ..outer })
     }
 
-    /// Reads the query through another, which works out the `late` outputs from these parts of their SQL.
+    /// Reads the query through another, which works out the `late` outputs from these parts of their SQL, once
+    /// its rows have been through `arrange`.
     pub(super) fn work_out_later(
         &mut self,
         mut query: Query,
         late: Vec<(usize, Vec<Range<usize>>)>,
-    ) -> Query {
+        arrange: impl FnOnce(&mut Self, Query) -> Result<Query>,
+    ) -> Result<Query> {
         let values = query.values();
         for (at, places) in &late {
             query.outputs[*at].value.sql = query.outputs[*at].stand_in.unwrap_or("NULL").into();
@@ -108,7 +110,8 @@ impl Binder<'_> {
             };
             query.outputs.extend(places.iter().map(column));
         }
-        let mut outer = self.wrap(query);
+        let arranged = arrange(self, query)?;
+        let mut outer = self.wrap(arranged);
         let mut columns = outer.outputs.split_off(values.len()).into_iter();
         for (at, places) in late {
             let (sql, mut moved, mut copied) = (&values[at].sql, String::new(), 0);
@@ -118,6 +121,6 @@ impl Binder<'_> {
             }
             outer.outputs[at].value = Typed { sql: moved + &sql[copied..], ..values[at].clone() };
         }
-        outer
+        Ok(outer)
     }
 }

@@ -167,7 +167,9 @@ impl Binder<'_> {
             }
             if body.with.len() + body.rest.len() > MAX_SQL_BYTES { Err(syntax::too_deep()) } else { Ok(body) }
         };
+        let first = self.sites.len();
         let (query, volatility) = self.tracking(|binder| binder.nested(QUERY_DEPTH, bind))?;
+        self.sites.end_query(first, query.at_most_one_row);
         Ok(Query { volatility, ..query })
     }
 
@@ -197,6 +199,7 @@ impl Binder<'_> {
 
     pub(super) fn query_without_with(&mut self, query: &Clauses) -> Result<Query> {
         self.has_limit |= query.limit.is_some();
+        let first = self.sites.len();
         let sorted = match query.body {
             SetExpr::Select(select) => {
                 self.select(select, query.order, &query.locks, query.limit.is_some())?
@@ -207,6 +210,9 @@ impl Binder<'_> {
             body => self.sorted(body, query.order)?,
         };
         let is_sorted = sorted.is_sorted || !query.order.is_empty();
+        if query.limit.is_some() {
+            self.sites.cut_short(first);
+        }
         // The rows that OFFSET steps over are locked too.
         if query.offset.is_some() && !query.locks.is_empty() {
             let locking = self.locking(Query { is_sorted, ..sorted }, query)?;
@@ -217,9 +223,15 @@ impl Binder<'_> {
     }
 
     /// VALUES or a set operation, with its ORDER BY.
+    #[inline(never)]
     fn sorted(&mut self, body: &SetExpr, order: &[ast::OrderByExpr]) -> Result<Query> {
         let is_values = matches!(body, SetExpr::Values(_));
+        let first = self.sites.len();
         let query = self.body(body).and_then(|query| self.resolve_outputs(query))?;
+        match query.is_sorted {
+            true => self.sites.run_ahead(self.sites.since(first)),
+            false => self.sites.come_first(self.sites.since(first)),
+        }
         let mut query = self.wrap(query);
         let name = if is_values { "*VALUES*" } else { "" };
         let names = Namespace::of(name.into(), Kind::Computed, query.outputs.clone());
@@ -231,13 +243,16 @@ impl Binder<'_> {
         Ok(Query { rest: query.rest + &order_clause(&keys), closed: true, ..query })
     }
 
+    #[inline(never)]
     fn limited(&mut self, mut query: Query, written: &Clauses) -> Result<Query> {
-        let limit = match written.limit {
-            None => None,
-            Some(Limit::One) => Some("1".into()),
-            Some(Limit::Count(count)) => self.count(Some(count), "LIMIT", "pg_limit")?,
-        };
-        let offset = self.count(written.offset, "OFFSET", "pg_offset")?;
+        let ((limit, offset), of_counts) = self.tracking(|binder| {
+            let limit = match written.limit {
+                None => None,
+                Some(Limit::One) => Some("1".into()),
+                Some(Limit::Count(count)) => binder.count(Some(count), "LIMIT", "pg_limit")?,
+            };
+            Ok((limit, binder.count(written.offset, "OFFSET", "pg_offset")?))
+        })?;
         if limit.is_none() && offset.is_none() {
             return Ok(query);
         }
@@ -247,18 +262,24 @@ impl Binder<'_> {
             query = self.fenced(query);
         }
 
-        let offset = offset.or_else(|| query.volatility.is_volatile().then(|| "0".into()));
+        // Without an OFFSET, SQLite may apply a subquery's LIMIT after its reader's ORDER BY.
+        let is_entry = self.open_members > 0 || self.scope().clause == Clause::Plain("FROM");
+        let is_fenced = query.volatility.is_volatile() || is_entry && written.order.is_empty();
+        let offset = offset.or_else(|| is_fenced.then(|| "0".into()));
         query.at_most_one_row |= limit.as_deref() == Some("1");
         let limit = limit.as_deref().unwrap_or("-1");
-        query.rest = super::first_rows::with_limit(&query.rest, limit, offset.as_deref()) + " LIMIT " + limit;
+        // A copy of a volatile count would have another value.
+        let (wanted, skipped) =
+            if of_counts.is_volatile() { ("-1", None) } else { (limit, offset.as_deref()) };
+        query.rest = super::first_rows::with_limit(&query.rest, wanted, skipped) + " LIMIT " + limit;
         query.rest += &offset.as_ref().map(|offset| format!(" OFFSET {offset}")).unwrap_or_default();
         let query = Query { closed: true, is_limited: true, ..query };
         let is_statement =
             matches!(written.body, SetExpr::Select(select) if std::ptr::eq(&**select, self.outermost));
-        Ok(match is_statement && !written.order.is_empty() && written.locks.is_empty() {
+        match is_statement && !written.order.is_empty() && written.locks.is_empty() {
             true => self.postpone_subqueries(query, offset.is_some()),
-            false => query,
-        })
+            false => Ok(query),
+        }
     }
 
     /// `check` refuses a negative count, and turns NULL into what SQLite takes for none.
@@ -281,7 +302,10 @@ impl Binder<'_> {
     fn body_by_kind(&mut self, body: &SetExpr) -> Result<Query> {
         match body {
             SetExpr::Select(select) => self.select(select, &[], &[], false),
-            SetExpr::Query(query) => self.query(query),
+            SetExpr::Query(query) => {
+                let first = self.sites.len();
+                self.query(query).inspect(|_| self.sites.hand_on(first))
+            }
             SetExpr::Values(values) => self.values(values),
             SetExpr::SetOperation { left: _, op: _, set_quantifier: _, right: _ } => {
                 self.set_operations(body)
@@ -293,6 +317,7 @@ impl Binder<'_> {
         }
     }
 
+    #[inline(never)]
     fn whole_table(
         &mut self,
         table: &ast::Table,
@@ -318,8 +343,14 @@ impl Binder<'_> {
         if rows.iter().any(|row| row.content.len() != rows[0].content.len() || row.content.is_empty()) {
             fail!(SYNTAX_ERROR, "VALUES lists must all be the same length");
         }
-        let rows = |binder: &mut Self| rows.iter().map(|row| bind(binder, &row.content)).collect();
-        Ok(self.within(Scope::empty(Clause::VALUES), rows)?.0)
+        let mut second = None;
+        let mut row = |binder: &mut Self, row: &[Expr]| {
+            bind(binder, row).inspect(|_| _ = second.get_or_insert(binder.sites.len()))
+        };
+        let rows = |binder: &mut Self| rows.iter().map(|it| row(binder, &it.content)).collect();
+        let (bound, _) = self.within(Scope::empty(Clause::VALUES), rows)?;
+        second.into_iter().for_each(|first| self.sites.follow(first));
+        Ok(bound)
     }
 
     fn values(&mut self, values: &ast::Values) -> Result<Query> {

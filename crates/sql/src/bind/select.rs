@@ -1,11 +1,12 @@
 //! One SELECT: its sources, outputs and grouping.
 
 use sqlparser::ast::{self, BinaryOperator, Expr, OrderByExpr, SelectItem};
-use values::{Result, SqlError, fail};
+use values::{Result, SqlError, Volatility, fail};
 
 use super::{
     Binder, Field, Typed,
     clauses::{RowLock, Select, check_star},
+    effects::{Parts, only_lists_sets},
     expression::written_name,
     few::Extent,
     order::comparable_key,
@@ -15,6 +16,7 @@ use super::{
 };
 use crate::{
     catalog::{Id, Table},
+    plan::Sure,
     sqlite::names,
     syntax::{self, refuse, refuse_any},
 };
@@ -97,6 +99,7 @@ impl Binder<'_> {
         (self.joins.clauses, self.joins.is_for_every_row) = (locks.to_vec(), outer_joins.tests_every_row);
         self.joins.is_limited = is_limited;
         self.joins.is_whole_statement = is_outermost && locks.is_empty() && select.having.is_none();
+        self.joins.first_site = self.sites.len();
         let (from, names) = self.sources(select.from, None, Namespace::default())?;
         self.locks_rows |= !locks.is_empty() && self.reads.len() > earlier_reads;
         let is_materialized =
@@ -136,6 +139,7 @@ impl Binder<'_> {
         let &Select { distinct, distinct_on, outputs, from: _, filter, group_by, having, windows } = select;
         // Expressions are matched by their SQL, in which two lifted literals would differ.
         let is_name = |key: &Expr| matches!(key, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
+        let (from_sites, kept_values) = (self.sites.since(self.joins.first_site), self.kept_values);
         let mut items = self.items(outputs)?;
         let computed_outputs_named = |key: &Expr| {
             let Expr::Identifier(name) = key else { return 0 };
@@ -161,6 +165,17 @@ impl Binder<'_> {
             binder.scope().clause = Clause::Outputs;
             Ok((group, windows_aggregate, binder.fields(items)?))
         })?;
+        let output_sites = self.sites.since(from_sites.end);
+        // PostgreSQL runs a volatile subquery among the outputs even if nothing reads its value.
+        if self.kept_values > kept_values && !output_sites.is_empty() && self.is_read_as_table() {
+            self.volatility = Volatility::Effectful;
+        }
+        if self.scope().generators.is_some()
+            && outputs.iter().any(|it| it.value.sql.contains(names::STORED_VOLATILE))
+            && only_lists_sets(select.outputs)
+        {
+            self.sites.doubt(output_sites.clone(), Sure::None);
+        }
         let mut outputs_aggregate = self.scope().aggregated;
         self.scope().aggregated |= windows_aggregate;
         self.joins.tests_every_row = matches!(filter, Some(Expr::Exists { .. }))
@@ -169,6 +184,8 @@ impl Binder<'_> {
             && (outputs_aggregate || !self.has_limit);
         // After the outputs, as in PostgreSQL: a parameter gets its type where it is first met.
         let (mut filter, mut grouping) = (self.where_clause(filter)?, group);
+        let sites =
+            Parts { from: from_sites, filter: self.sites.since(output_sites.end), outputs: output_sites };
         let never_null = match select.filter.filter(|_| order.len() > 1 && group_by.is_empty()) {
             Some(filter) => self.in_clause(Clause::WHERE, |binder| binder.compared_columns(filter))?,
             None => Vec::new(),
@@ -200,6 +217,15 @@ impl Binder<'_> {
             || having.is_some()
             || distinct
             || !distinct_on.is_empty();
+        if self.sites.len() > sites.from.start {
+            let is_grouped = self.scope().aggregated || !group_by.is_empty() || having.is_some();
+            let groups = is_grouped.then(|| self.scope().keys.clone());
+            let keys = distinct_on.iter().chain(order.first()).map(|key| &key.value.sql);
+            let keys =
+                Vec::from_iter(keys.chain(outputs.iter().filter(|_| distinct).map(|it| &it.value.sql)));
+            self.place_calls(&sites, groups.as_deref(), &keys);
+        }
+        let is_limited = self.joins.is_limited;
         if !self.joins.left_ons.is_empty() && self.scope().generators.is_none() {
             let keys = order.iter().chain(&distinct_on).map(|key| &key.value.sql);
             let others = Vec::from_iter(keys.chain([&filter, &grouping]));
@@ -211,7 +237,8 @@ impl Binder<'_> {
         let extent = if is_list { self.extent(&outputs) } else { Extent::Unknown };
         let indexed = if merges { self.indexed_outputs(&outputs, &filter) } else { Vec::new() };
         let (guard, locked) = (self.guard(&filter), std::mem::take(&mut self.joins.locked));
-        let is_sorted = shows_order && self.keep_orders(&mut from, &mut filter, generates)?;
+        let will_join = generates || self.may_test_first(&from, select.filter);
+        let is_sorted = shows_order && self.keep_orders(&mut from, &mut filter, will_join)?;
         let is_bare = filter.is_empty() && group_by.is_empty() && having.is_none() && distinct_on.is_empty();
         if is_bare && order.is_empty() && self.look_at_ends(&mut outputs) {
             (from, outputs_aggregate) = (Vec::new(), false);
@@ -243,7 +270,7 @@ impl Binder<'_> {
                 None => format!(" WHERE NOT {skip}"),
             };
         }
-        self.test_before_members(&mut from, select.filter)?;
+        self.test_before_members(&mut from, select.filter, sites.from)?;
         let scope = self.scope();
         let walked =
             walked.filter(|_| !scope.aggregated && !scope.windowed && !distinct && distinct_on.is_empty());
@@ -359,7 +386,7 @@ impl Binder<'_> {
             if needs_merging {
                 Ok(binder.merged_in_order(query, order))
             } else {
-                binder.arrange(query, distinct_on, order)
+                binder.arrange(query, distinct_on, order, is_limited)
             }
         })?;
         Ok(Query { keys, ..query })

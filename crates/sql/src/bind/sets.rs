@@ -92,6 +92,7 @@ impl Binder<'_> {
         let (sets, mut arms, kept_values) = (expand(select.group_by)?, Vec::new(), self.kept_values);
         for (at, set) in sets.iter().enumerate() {
             let outer_joins = std::mem::take(&mut self.joins);
+            self.joins.first_site = self.sites.len();
             let (from, names) = self.sources(select.from, None, Namespace::default())?;
             let select = Select { outputs: &outputs, group_by: set, ..*select };
             let bind = |binder: &mut Self| {
@@ -130,7 +131,8 @@ impl Binder<'_> {
             );
         }
         fields.truncate(written.len());
-        let query = self.arrange(Query::new(fields, format!(" FROM ({all}) {source}")), Vec::new(), keys)?;
+        let query =
+            self.arrange(Query::new(fields, format!(" FROM ({all}) {source}")), Vec::new(), keys, false)?;
         Ok(Query { kind: Kind::Merged, ..query })
     }
 
@@ -178,6 +180,7 @@ impl Binder<'_> {
         }
         let sets = self.select_by_sets(&Select { outputs: &inner, windows: &[], ..*select }, &[])?;
         let (source, outer_joins) = (self.new_source(), std::mem::take(&mut self.joins));
+        self.joins.first_site = self.sites.len();
         let mut fields = seen_as(&source, &sets.outputs);
         fields.iter_mut().enumerate().for_each(|(at, field)| field.name = label(at));
         let select = Select {

@@ -21,17 +21,17 @@ impl Binder<'_> {
     /// Rewrites the FROM and the WHERE at hand, and says whether any entry is sorted. The first such entry becomes the
     /// outermost loop if it can. Of any other, the rows that match one outer row keep their order.
     ///
-    /// `generates` says that a set-returning function will be joined to them.
+    /// `will_join` says that something else, such as a set-returning function, may yet be joined to them.
     pub(super) fn keep_orders(
         &mut self,
         from: &mut Vec<String>,
         filter: &mut String,
-        generates: bool,
+        will_join: bool,
     ) -> Result<bool> {
         let entries = &self.joins.entries;
         let sorted =
             Vec::from_iter((0..entries.len()).filter(|&at| self.sorted.contains(alias(&entries[at].sql))));
-        if sorted.is_empty() || self.is_outline || (entries.len() == 1 && !generates) {
+        if sorted.is_empty() || self.is_outline || (entries.len() == 1 && !will_join) {
             return Ok(!sorted.is_empty());
         }
         let (mut text, mut numbers) = (from.join(", "), Vec::new());

@@ -98,7 +98,8 @@ impl Binder<'_> {
 
     /// The rows of a volatile query, each made in full and once, when it is first needed.
     pub(super) fn fenced(&mut self, query: Query) -> Query {
-        self.as_member(query, "")
+        // SQLite may copy what reads it, and would take the copy for a second reader, for which to make all rows first.
+        self.as_member(query, "NOT MATERIALIZED ")
     }
 
     /// The same, but made beforehand and kept. In a join's inner loop, SQLite would run it again and again.
@@ -138,7 +139,7 @@ impl Binder<'_> {
     pub(super) fn expression_subquery(&mut self, query: &ast::Query) -> Result<(Query, bool)> {
         let (references, outer, kept_rows) = (self.references(), self.volatility, self.kept_rows);
         self.constants.has_subquery = true;
-        let address = std::ptr::from_ref(query).addr();
+        let (address, first) = (std::ptr::from_ref(query).addr(), self.sites.len());
         let query = self.as_form(Form::Subquery, |binder| binder.query(query))?;
         let query = self.resolve_outputs(query)?;
         if self.types_by_address.is_some() {
@@ -146,6 +147,7 @@ impl Binder<'_> {
         }
         let is_correlated =
             self.references() > references || self.common_tables.iter().any(|member| member.is_correlated);
+        self.sites.note_correlation(first, is_correlated, false);
         let runs_once = query.volatility.is_volatile() && !is_correlated;
         if runs_once {
             (self.volatility, self.kept_rows) = (outer.max(Volatility::Stable), kept_rows);

@@ -5,13 +5,14 @@ use std::ops::ControlFlow;
 
 use sqlparser::ast::{self, CteAsMaterialized, SetExpr, SetOperator, Statement};
 use syntax::walk::{Met, Walk};
-use values::{Result, SqlError, SqlState, Type, fail};
+use values::{Result, SqlError, SqlState, Type, Volatility, fail};
 
 use super::{
     Binder, Field,
     clauses::{self, Clauses, foreign},
     constants::Behind,
     scope::rename,
+    turns::Site,
     unread::is_one_select,
 };
 use crate::{
@@ -25,6 +26,8 @@ pub struct Written<'e> {
     columns: Vec<String>,
     pub query: Clauses<'e>,
     is_materialized: bool,
+    /// It has one reader, which runs once and has nothing else in its FROM.
+    is_read_alone: bool,
     whole: &'e ast::Query,
 }
 
@@ -52,7 +55,14 @@ impl<'e> Written<'e> {
         };
         let (name, columns) = clauses::alias(alias)?;
         let is_materialized = *materialized == Some(CteAsMaterialized::Materialized);
-        Ok(Self { name, columns, query: Clauses::of(query)?, is_materialized, whole: query })
+        Ok(Self {
+            name,
+            columns,
+            query: Clauses::of(query)?,
+            is_materialized,
+            is_read_alone: false,
+            whole: query,
+        })
     }
 
     /// Whether PostgreSQL would make only those of its rows that its one reader in `statement` asks for.
@@ -77,6 +87,10 @@ pub struct CommonTable {
     pub narrowings: Option<Vec<(std::rc::Rc<str>, String)>>,
     /// Its constants are alive only where it is read.
     pub outline: Option<Fold>,
+    /// Those of its volatile calls, which count where it is read.
+    pub sites: Vec<Site>,
+    /// Its volatility, if it has such calls and makes each row only when its reader asks for that.
+    pub streamed: Option<Volatility>,
 }
 
 #[derive(Clone)]
@@ -137,8 +151,18 @@ impl Binder<'_> {
         query: &Clauses,
         mut bind: impl FnMut(&mut Self, &Written) -> Result<T>,
     ) -> Result<Vec<T>> {
-        self.note_eager_members(query)?;
-        let members = query.members.iter().map(Written::of).collect::<Result<Vec<_>>>()?;
+        let mut members = query.members.iter().map(Written::of).collect::<Result<Vec<_>>>()?;
+        let runs_once = self.texts_apart == 0 && self.scopes.iter().all(|it| it.names.relations.is_empty());
+        if runs_once && !members.is_empty() {
+            let mut alone = lone_sources(query.body);
+            for (at, member) in members.iter_mut().enumerate().rev() {
+                account::spend(alone.len())?;
+                member.is_read_alone = alone.contains(&member.name) && readers(query, at, &member.name) == 1;
+                if member.query.members.is_empty() && !query.recursive {
+                    alone.extend(lone_sources(member.query.body));
+                }
+            }
+        }
         let (first, outer) = (self.common_tables.len(), self.undefined.len());
         if query.recursive {
             let undefined =
@@ -188,7 +212,8 @@ impl Binder<'_> {
 
     fn define_member(&mut self, member: &Written, recursive: bool, first: usize) -> Result<String> {
         let (name, number) = (self.new_member(), self.sources);
-        let (references, copied_bytes) = (self.references(), self.copied_bytes);
+        let (references, copied_bytes, first_site) = (self.references(), self.copied_bytes, self.sites.len());
+        let mut streamed = None;
         let union = as_union(member.query.body).filter(|_| recursive && member.query.is_bare());
         let (sql, is_fenced) = match union
             .filter(|(_, _, step)| matches!(step, SetExpr::Table(_)) || mentions(*step, &member.name) > 0)
@@ -255,18 +280,30 @@ impl Binder<'_> {
                     (declared.keys, declared.narrowings) = (query.keys.take(), Some(Vec::new()));
                     query.mark_outputs(number);
                 }
-                (query.sql(), member.is_materialized)
+                let has_calls = query.volatility.is_volatile() && self.sites.len() > first_site;
+                streamed = (has_calls && member.is_read_alone).then_some(query.volatility);
+                (if streamed.is_some() { query.fenced_sql() } else { query.sql() }, member.is_materialized)
             }
         };
         let is_correlated = self.references() > references;
+        self.sites.hand_on(first_site);
+        self.sites.set_apart(first_site);
+        if streamed.is_none() {
+            self.sites.run_ahead(self.sites.since(first_site));
+        }
         let declared = self.common_tables.last_mut().expect("it was declared above");
-        declared.is_correlated = is_correlated;
+        (declared.is_correlated, declared.streamed) = (is_correlated, streamed);
+        declared.sites = self.sites.take(first_site);
         declared.rows = Rows::Named(name.clone(), sql.len() + self.copied_bytes - copied_bytes);
         if self.volatility.is_volatile() {
             self.note_kept_rows(is_correlated);
         }
-        let once = is_fenced || self.volatility.is_volatile();
-        Ok(format!("{name} AS {}({sql})", if once { "MATERIALIZED " } else { "" }))
+        let mode = match streamed {
+            Some(_) => "NOT MATERIALIZED ",
+            None if is_fenced || self.volatility.is_volatile() => "MATERIALIZED ",
+            None => "",
+        };
+        Ok(format!("{name} AS {mode}({sql})"))
     }
 
     pub(super) fn declare(
@@ -294,6 +331,8 @@ impl Binder<'_> {
             keys: None,
             narrowings: None,
             outline: None,
+            sites: Vec::new(),
+            streamed: None,
         });
         Ok(())
     }
@@ -311,6 +350,43 @@ fn as_union(body: &SetExpr) -> Option<(&SetExpr, &ast::SetQuantifier, &SetExpr)>
         }
         _ => None,
     }
+}
+
+/// The names that are all of a FROM, in those queries of a body that run once and give their rows to nothing but the next.
+fn lone_sources(body: &SetExpr) -> Vec<String> {
+    fn without_members(query: &ast::Query) -> Option<&SetExpr> {
+        query.with.is_none().then_some(&query.body)
+    }
+    let (mut names, mut rest) = (Vec::new(), vec![body]);
+    while let Some(body) = rest.pop() {
+        account::charge(1);
+        match body {
+            SetExpr::SetOperation { left, right, .. } => rest.extend([&**left, right]),
+            SetExpr::Query(query) => rest.extend(without_members(query)),
+            SetExpr::Insert(Statement::Insert(insert)) => {
+                rest.extend(insert.source.as_deref().and_then(without_members))
+            }
+            SetExpr::Table(table) if table.schema_name.is_none() => {
+                names.extend(table.table_name.iter().map(syntax::name))
+            }
+            SetExpr::Select(select)
+                if let [ast::TableWithJoins { relation, joins }] = &select.from[..]
+                    && joins.is_empty() =>
+            {
+                match relation {
+                    ast::TableFactor::Derived { subquery, .. } => rest.extend(without_members(subquery)),
+                    ast::TableFactor::Table { name, args: None, .. }
+                        if let Ok((None, own)) = syntax::qualified(name) =>
+                    {
+                        names.push(own)
+                    }
+                    _ => {}
+                }
+            }
+            _ => {}
+        }
+    }
+    names
 }
 
 /// How often a FROM anywhere in it has this name.

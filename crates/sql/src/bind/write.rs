@@ -77,7 +77,7 @@ impl<'a> Binder<'a> {
                 self.procedure_call(call).map(|(step, fields)| (Command::Call, step, fields))?
             }
             Statement::Query(query)
-                if schema.has_stored_code
+                if (schema.has_stored_code || self.feeds_loop())
                     && let Some((step, fields)) = self.called_from_outside(query)? =>
             {
                 (Command::Select, step, Some(fields))
@@ -101,8 +101,10 @@ impl<'a> Binder<'a> {
                 match writing(query.body) {
                     Some(statement) => self.write(schema, statement)?,
                     None => {
-                        let mut query =
-                            if writes { self.query_without_with(query)? } else { self.query_of(query)? };
+                        let mut query = match writes {
+                            true => self.query_without_with(query)?,
+                            false => self.query_of(query).inspect(|_| self.sites.hand_on(0))?,
+                        };
                         if query.outputs.iter().any(|field| field.value.alias.is_some()) {
                             query = self.open(query);
                         }
@@ -127,10 +129,16 @@ impl<'a> Binder<'a> {
             }
             statement => self.write(schema, statement)?,
         };
-        refuse_any(&[(!members.is_empty() && !self.reads_afresh.is_empty(), AFRESH)])?;
         for (member, table) in members.iter_mut().zip(&self.common_tables) {
             member.needed = table.references > 0 && !matches!(table.rows, Rows::Named(..));
         }
+        // Beside members a write keeps its changes until the end, where the calls for later rows would not see them.
+        if self.common_tables.iter().any(|it| it.streamed.is_some())
+            && members.iter().all(|it| !it.needed && matches!(it.step, Step::Query(_)))
+        {
+            members.clear();
+        }
+        refuse_any(&[(!members.is_empty() && !self.reads_afresh.is_empty(), AFRESH)])?;
         // An upsert changes its table as it goes, where a member must not see that.
         let upserts =
             |step: &Step| matches!(step, Step::Write(it) if matches!(it.kind, WriteKind::Insert(_, Some(_))));
@@ -176,7 +184,10 @@ impl<'a> Binder<'a> {
                     (matches!(statement, Statement::Merge(_)), "MERGE as a member of a WITH"),
                 ])?;
                 self.run_beforehand(schema, &member.query, whole, members)?;
+                let first_site = self.sites.len();
                 let (_, step, fields) = self.write(schema, statement)?;
+                self.sites.shuffle(self.sites.since(first_site));
+                self.sites.come_first(self.sites.since(first_site));
                 // Its own members are out of sight from here on.
                 self.common_tables[index..].iter_mut().for_each(|inner| inner.name.clear());
                 index = self.common_tables.len();
@@ -194,6 +205,7 @@ impl<'a> Binder<'a> {
                 if recursive {
                     self.keep_lazy(index, std::slice::from_mut(&mut definition));
                 }
+                let is_streamed = self.common_tables[index].streamed.is_some();
                 let rows = &mut self.common_tables[index].rows;
                 let &mut Rows::Named(ref name, bytes) = rows else {
                     unreachable!("SQLite has every member that only reads")
@@ -202,7 +214,7 @@ impl<'a> Binder<'a> {
                 // A recursion may be endless but for its reader's LIMIT. If no write can change it, it can run late.
                 let runs_late = recursive && self.reads.len() == earlier_reads && !volatility.is_volatile();
                 let step = Step::Query(finish(&query));
-                *rows = match !volatility.is_volatile() && member.is_lazy_in(whole) {
+                *rows = match is_streamed || !volatility.is_volatile() && member.is_lazy_in(whole) {
                     _ if runs_late => Rows::Named(format!("({query})"), bytes),
                     true => Rows::Inlined(index, query),
                     false => Rows::Member(index),
@@ -549,6 +561,7 @@ impl<'a> Binder<'a> {
             }
         );
         self.joins = Default::default();
+        self.joins.first_site = self.sites.len();
         let (mut names, mut conditions) = self.target_row(&changed, &name, place)?;
         let is_barred = changed.views().any(|view| view.is_set("security_barrier"));
         let mut hiding = Vec::from_iter(conditions.extract_if(.., |_| is_barred).map(|it| it.sql));
@@ -570,6 +583,9 @@ impl<'a> Binder<'a> {
         let scope = Scope::new(names.clone(), Clause::UPDATE);
         let ((mut filter, (assigned, values)), _) = self.within(scope, |binder| {
             let mut filter = binder.where_clause(filter)?;
+            if !others.is_empty() {
+                binder.sites.shuffle(binder.sites.since(binder.joins.first_site));
+            }
             binder.fill_inlets(&mut from, &mut filter)?;
             binder.narrow_groups(&mut from)?;
             Ok((filter, binder.assignments(&changed, assignments)?))

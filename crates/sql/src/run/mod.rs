@@ -538,6 +538,9 @@ pub fn steps(
     for Member { step, types, .. } in unread.into_iter().rev() {
         changer.step(step, &mut Output::Shelf(types, &mut Vec::new()), Some(&mut changes))?;
     }
+    if !plan.callers.is_empty() {
+        changer.with_overlap(crate::stored::Overlap::end_turns);
+    }
     changer.apply_together(changes)?;
     if has_several_writes {
         // Each part's statement triggers are judged as it ends, so their WHEN may not read what the others change.

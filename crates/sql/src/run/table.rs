@@ -180,7 +180,7 @@ impl<'a> Changer<'a> {
 
     /// Tells any stored code that is running that a row has been worked out, and is not changed yet.
     pub fn put_off(&self, table: &Writer) {
-        if self.schema.has_stored_code
+        if self.schema.has_functions
             && let Some(running) = &mut self.runner.connection.context().running
         {
             running.overlap.put_off(table.id);
@@ -189,7 +189,7 @@ impl<'a> Changer<'a> {
 
     /// Begins or ends a time in which stored code must leave the table alone, or its change would be overwritten.
     pub fn set_target(&self, table: &Writer, is_target: bool) {
-        if self.schema.has_stored_code
+        if self.schema.has_functions
             && let Some(running) = &mut self.runner.connection.context().running
         {
             let targets = &mut running.overlap.innermost().targets;
@@ -202,7 +202,7 @@ impl<'a> Changer<'a> {
     }
 
     pub fn begin_change(&self, table: &Writer) -> Result<()> {
-        if self.schema.has_stored_code
+        if self.schema.has_functions
             && let Some(running) = &mut self.runner.connection.context().running
         {
             for id in table.within.iter().map(|(router, _)| router.table).chain([table.id]) {

@@ -233,7 +233,7 @@ impl<'a> Changer<'a> {
     }
 
     pub(super) fn with_overlap<T>(&self, work: impl FnOnce(&mut Overlap) -> T) -> Option<T> {
-        let mut context = self.schema.has_stored_code.then(|| self.runner.connection.context())?;
+        let mut context = self.schema.has_functions.then(|| self.runner.connection.context())?;
         Some(work(&mut context.running.as_mut()?.overlap))
     }
 

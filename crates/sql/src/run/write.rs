@@ -210,7 +210,7 @@ impl Changer<'_> {
             if output.is_full() {
                 break;
             }
-            self.enter_stage(Stage::Acting { row: at, of: rows.len() });
+            self.enter_stage(Stage::Acting(at));
             if let Some(row) = runner.finish(from, outputs, row)? {
                 output.push(runner.connection, &row)?;
                 count += 1;
@@ -375,7 +375,7 @@ impl Changer<'_> {
         let (of, mut waiting) = (waiting.len(), waiting.into_iter());
         while let Some(change) = waiting.next() {
             if gathers {
-                self.enter_stage(Stage::Acting { row: of - waiting.len() - 1, of });
+                self.enter_stage(Stage::Acting(of - waiting.len() - 1));
             }
             let is_merge = matches!(write.kind, WriteKind::Merge(..));
             let is_followed = is_merge || matches!(waiting.as_slice(), [Change::Update { .. }, ..]);
@@ -426,6 +426,10 @@ impl Changer<'_> {
     fn report(&self, progress: &mut Progress, change: &Change, others: &[Value]) -> Result<()> {
         progress.count += 1;
         self.put_off(&progress.write.table);
+        if self.calls_code {
+            self.with_overlap(|overlap| overlap.take_turn(progress.write.table.id, &self.schema.catalog))
+                .transpose()?;
+        }
         let Some(returning) = &progress.write.returning else { return Ok(()) };
         progress
             .output

@@ -13,6 +13,7 @@ use crate::{
     catalog::{Catalog, Id, Sequence},
     rights::Allowed,
     sqlite::context::Context,
+    stored::Touch,
 };
 
 /// What was last drawn from the sequences of the database that the client connected to.
@@ -149,6 +150,7 @@ fn check_apart(counters: &Counters) -> Result<()> {
 
 pub(super) fn note(context: &mut Context, sequence: Id, value: i64, is_next: bool) -> Result<()> {
     context.affect(sequence)?;
+    context.use_sequence(Touch::Draws(sequence))?;
     if context.naming.sees_schemas || context.running.is_some() {
         let drew = context.counters.drew.get_or_insert_default();
         drew.is_partial |= !is_own_database(&context.naming);
@@ -171,6 +173,7 @@ pub fn currval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     if let Some(id) = id.or(context.counters.drew.as_ref().and_then(|it| it.last)) {
         context.affect(id)?;
     }
+    context.use_sequence(Touch::Recalls(id))?;
     let may_read = |id| context.check_sequence_rights(id, Allowed::USAGE | Allowed::SELECT);
     // The statements of stored code come in a known order.
     if let Some(own) = context.counters.drew.as_ref().filter(|_| is_in_code)

@@ -98,6 +98,10 @@ impl Context {
         self.running.as_mut().map_or(Ok(()), |it| it.overlap.affect(id))
     }
 
+    pub fn use_sequence(&mut self, touch: crate::stored::Touch) -> Result<()> {
+        self.running.as_mut().map_or(Ok(()), |it| it.overlap.use_sequence(touch, it.calls))
+    }
+
     pub fn notify(&mut self, channel: &str, payload: &str) -> Result<()> {
         self.affect(crate::stored::unfetched::NOTIFICATIONS)?;
         self.owed.notifications.get_or_insert_default().add(channel, payload)

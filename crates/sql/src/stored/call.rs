@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     Answer, Command, Effects, Reached, Statement, parse,
-    plan::Plan,
+    plan::{Callee, Plan},
     rights::Authority,
     run::Row,
     schema::Schema,
@@ -164,8 +164,15 @@ fn hash_of(result: &[Datum]) -> u64 {
 
 fn unwatched_call(connection: &Connection, routine: Routine, arguments: Row) -> Result<Vec<Datum>> {
     crate::permit::check_call(connection, routine.id)?;
-    connection.context().running().overlap.innermost().calls += 1;
-    let steering = std::mem::take(&mut connection.context().running().steering);
+    let mut context = connection.context();
+    let Running { overlap, steering, calls, .. } = context.running();
+    let (caller, steering) = (overlap.innermost(), std::mem::take(steering));
+    caller.calls += 1;
+    let is_watched = caller.depth == *calls && caller.turns.is_watching();
+    if is_watched {
+        caller.turns.begin_call(Callee::Stored(routine.id));
+    }
+    drop(context);
     let result = enter(connection, routine, |function, frame| {
         if function.volatility == 's' {
             connection.context().note_zone_read()?;
@@ -182,7 +189,11 @@ fn unwatched_call(connection: &Connection, routine: Routine, arguments: Row) -> 
         }
         frame.take_arguments(function, arguments)?;
         frame.run_steered(function, steering)
-    })?;
+    });
+    if is_watched {
+        connection.context().running().overlap.innermost().turns.end_call();
+    }
+    let result = result?;
     connection.context().note_settings_left()?;
     Ok(result)
 }

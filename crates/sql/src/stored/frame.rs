@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     Command,
-    plan::{Calls, Late, Scalar, Step, Work},
+    plan::{Late, Scalar, Step, Work},
     run::{Collected, Inputs, Row, Runner},
     scan::Placement,
     sqlite::Connection,
@@ -153,7 +153,7 @@ impl<'a> Frame<'a> {
         }
         let arguments = prepared.uses.read(data)?;
         crate::permit::check_plan(self.connection, plan)?;
-        if plan.calls != Calls::Exact {
+        if plan.calls_ahead() {
             rows = rows.finished();
         }
         let user_reads = {

@@ -9,8 +9,6 @@ use catalog::Id;
 #[derive(Default)]
 pub struct Lead {
     stage: Stage,
-    /// A WITH member makes all its rows before the first is gathered, so only the count of calls tells how far it has got.
-    pub has_members: bool,
     read: Vec<Visit>,
     changed: Vec<Visit>,
 }
@@ -22,17 +20,14 @@ pub enum Stage {
     InTurn,
     /// So many rows have been gathered.
     Gathering(usize),
-    Acting {
-        row: usize,
-        of: usize,
-    },
+    /// So many have been acted on.
+    Acting(usize),
 }
 
-/// The last time that a table was met while gathering, by the rows and the calls before it.
+/// The last time that a table was met while gathering, by the rows before it.
 struct Visit {
     table: Id,
     rows: usize,
-    calls: usize,
 }
 
 impl Lead {
@@ -43,24 +38,18 @@ impl Lead {
         }
     }
 
-    /// Notes that the statement's call number `call` reads or `changes` a table. False if that is out of turn.
-    pub fn visit(&mut self, table: Id, changes: bool, call: usize) -> bool {
+    /// Notes that a call reads or `changes` a table. False if that is out of turn.
+    pub fn visit(&mut self, table: Id, changes: bool) -> bool {
         let (own, other) =
             if changes { (&mut self.changed, &self.read) } else { (&mut self.read, &self.changed) };
         match self.stage {
             Stage::InTurn => true,
             Stage::Gathering(rows) => {
                 own.retain(|it| it.table != table);
-                own.push(Visit {
-                    table,
-                    rows,
-                    calls: if self.has_members { call.saturating_sub(1) } else { 0 },
-                });
+                own.push(Visit { table, rows });
                 true
             }
-            Stage::Acting { row, of } => {
-                other.iter().all(|it| it.table != table || it.rows.max(it.calls.min(of - 1)) <= row)
-            }
+            Stage::Acting(row) => other.iter().all(|it| it.table != table || it.rows <= row),
         }
     }
 }

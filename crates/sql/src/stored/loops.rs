@@ -20,7 +20,6 @@ use crate::{
     Command,
     locks::Loop,
     objects::Declared,
-    plan::Calls,
     run::{Collected, Row},
     steering::Setting,
     variables::{Datum, Shape},
@@ -191,7 +190,7 @@ impl<'a> Frame<'a> {
             && let Some(own) =
                 running.overlap.unfetched.0.get_mut(&watch).filter(|_| !prepared.plan.changes_rows())
         {
-            let sites = (prepared.plan.calls != Calls::Exact).then_some(prepared.plan.call_sites);
+            let sites = prepared.plan.calls_ahead().then_some(prepared.plan.call_sites);
             is_needed = own.end_query(rows.len(), sites, is_set && prepared.plan.is_volatile);
         }
         if !is_needed {

@@ -14,6 +14,7 @@
 //! | `settings` | Carries out SET, and leaves statements about roles to the session |
 //! | `search_path` | Keeps a function's own path, and looks it up at each call |
 //! | `nested` | Runs one statement of SQL inside another |
+//! | `turns` | Refuses what would show that a plan makes its calls in another order than PostgreSQL, or more often |
 //! | `running`, `overlap`, `lead` | What the calls of one statement share, and what they may not do to each other's tables |
 
 mod aggregate;
@@ -35,6 +36,7 @@ pub mod search_path;
 mod settings;
 mod steady;
 mod trigger;
+mod turns;
 pub mod unfetched;
 
 pub use call::{check_body, from_sqlite, rows, run_block, value, within};
@@ -44,3 +46,4 @@ pub use overlap::Overlap;
 pub use running::Running;
 pub use settings::{check_reserved_prefix, checked_setting, is_applications_own};
 pub use trigger::Firing;
+pub use turns::Touch;

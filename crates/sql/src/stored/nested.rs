@@ -4,10 +4,13 @@ use std::{collections::VecDeque, sync::Arc};
 
 use values::{Result, SqlError, Value};
 
-use super::overlap::Open;
+use super::{
+    overlap::Open,
+    turns::{Turns, Unread},
+};
 use crate::{
     Answer, Command, IfWrites, Object, Stop, define,
-    plan::{Calls, HiddenCatalogs, Late, Plan, Step, Work},
+    plan::{HiddenCatalogs, Late, Plan, Step, Work},
     run::{self, Carried, Collected, Row, Runner},
     schema::Schema,
     sqlite::{Connection, context::Context},
@@ -38,18 +41,22 @@ pub fn open(plan: &Plan, schema: &Schema, is_read_to_the_end: bool) -> Open {
         Work::Explain(explained) => open(&explained.plan, schema, true),
         Work::Steps(members, step) => {
             let is_writing = is_write(step) || members.iter().any(|member| is_write(&member.step));
-            let sure_calls = match plan.calls {
-                Calls::Exact => None,
-                Calls::IfReadToTheEnd if is_read_to_the_end || is_write(step) => None,
-                Calls::IfReadToTheEnd | Calls::FirstRowOnly => Some(plan.call_sites),
-                Calls::Uncertain | Calls::Steady => Some(0),
-            };
             let (reading, calls_volatile) =
                 (plan.reads_among_calls.clone(), plan.call_sites > 0 && plan.reads_afresh);
-            let mut open = Open { reading, is_writing, sure_calls, calls_volatile, ..Open::default() };
-            open.are_calls_steady = plan.calls == Calls::Steady;
-            open.lead.has_members = plan.calls != Calls::Exact || !members.is_empty();
-            open
+            let unread = match step {
+                _ if is_read_to_the_end || is_write(step) => Unread::None,
+                Step::Late(_) => Unread::Gathered,
+                _ => Unread::Ahead,
+            };
+            let turns = Turns::new(&plan.callers, unread);
+            Open {
+                reading,
+                is_writing,
+                turns,
+                calls_volatile,
+                has_members: !members.is_empty(),
+                ..Open::default()
+            }
         }
         _ => Open::default(),
     }

@@ -10,8 +10,11 @@ use catalog::{Catalog, Id};
 use indexmap::IndexSet;
 use values::{Result, SqlError};
 
-use super::unfetched::{Watch, Watches};
-use crate::plan::Plan;
+use super::{
+    turns::{self, Shared, Touch, Turns},
+    unfetched::{SETTINGS, Watch, Watches},
+};
+use crate::plan::{Callee, Plan};
 
 /// The statements that are under way. The innermost is last.
 #[derive(Default)]
@@ -47,11 +50,11 @@ pub struct Open {
     pub searched_by_calls: Vec<Id>,
     /// Whether it has yet to use what was planned for the tables that it writes.
     pub is_writing: bool,
-    /// How many calls it has made, and how many PostgreSQL is sure to make too, unless all.
+    /// Members of its WITH run as parts of their own.
+    pub has_members: bool,
+    /// How many calls it has made.
     pub calls: usize,
-    pub sure_calls: Option<usize>,
-    /// It takes VOLATILE functions for [STABLE ones](crate::plan::Calls::Steady).
-    pub are_calls_steady: bool,
+    pub turns: Turns,
     /// It makes a loop's calls a [second time](super::unfetched), and they wrote nothing the first time.
     pub is_repeating: bool,
     /// The tables in which it must know the very rows that stored code changes, each with the number of that watch.
@@ -77,8 +80,8 @@ impl Open {
 
 /// For the statements whose calls have come to read or change a table.
 fn visit(callers: &mut [Open], table: Id, changes: bool, catalog: &Catalog) -> Result<()> {
-    if callers.iter_mut().all(|open| open.lead.visit(table, changes, open.calls)) {
-        return Ok(());
+    if callers.iter_mut().all(|open| open.lead.visit(table, changes)) {
+        return take_turns(callers, table, changes, catalog);
     }
     refuse(
         "using \"{}\" both in a function that chooses or makes rows, and in what is then done for each of them,",
@@ -86,6 +89,14 @@ fn visit(callers: &mut [Open], table: Id, changes: bool, catalog: &Catalog) -> R
         catalog,
         "Declare the function STABLE if it need not see the changes for earlier rows, or use a FOR loop.",
     )
+}
+
+fn take_turns(callers: &mut [Open], table: Id, changes: bool, catalog: &Catalog) -> Result<()> {
+    let touch = if changes { Touch::Changes } else { Touch::Reads }(Shared::Table(table));
+    if callers.iter_mut().all(|open| open.turns.touch(touch)) {
+        return Ok(());
+    }
+    Err(turns::out_of_turn(format_args!("\"{}\"", catalog.find_id(table).map_or("", |it| it.name()))))
 }
 
 fn add(tables: &mut Vec<Id>, table: Id) {
@@ -151,6 +162,7 @@ impl Overlap {
                 .iter()
                 .try_for_each(|&it| self.check_unchanged(self.open.len(), it, catalog))?;
         }
+        plan.searched_by_writes().try_for_each(|table| visit(&mut self.open, table, false, catalog))?;
         for &table in &plan.reads {
             let callers = self.snapshot.unwrap_or(self.open.len());
             visit(&mut self.open[..callers], table, false, catalog)?;
@@ -160,12 +172,9 @@ impl Overlap {
             let is_steady = self.snapshot.is_some() || !plan.reads_afresh;
             let shares = is_steady && self.open[..callers].last().is_some_and(|it| it.is_judging);
             let others = &mut self.open[..callers - usize::from(shares)];
-            others
-                .iter_mut()
-                .filter(|it| it.lead.has_members)
-                .for_each(|it| add(&mut it.read_by_calls, table));
+            others.iter_mut().filter(|it| it.has_members).for_each(|it| add(&mut it.read_by_calls, table));
             if let Some(open) = others.iter().find(|open| open.behind.contains(&table)) {
-                let hint = if open.is_writing && open.lead.has_members { APART } else { ONE_AT_A_TIME };
+                let hint = if open.is_writing && open.has_members { APART } else { ONE_AT_A_TIME };
                 return refuse(
                     "a function that reads \"{}\" while its caller changes that",
                     table,
@@ -179,21 +188,10 @@ impl Overlap {
 
     /// Comes before a statement begins that `writes`, or else may give another result each time.
     pub fn check_calls(&self, writes: bool) -> Result<()> {
-        if self.open.iter().any(|open| open.are_calls_steady && open.calls > 0) {
-            return Err(SqlError::unsupported(
-                "a function that writes, or whose result is random, in a key to group by or in a place like it,",
-                "Call the function in a subquery in FROM, and use its column here.",
-            ));
-        } else if writes && self.open.iter().any(|open| open.is_repeating) {
+        if writes && self.open.iter().any(|open| open.is_repeating) {
             return Err(super::unfetched::out_of_turn());
-        } else if writes && self.open.iter().any(|open| open.sure_calls.is_some_and(|sure| open.calls > sure))
-        {
-            return Err(SqlError::unsupported(
-                "a function that writes, beside ALL or ANY, or in a WITH query or a subquery that is read only in part,",
-                "Put the LIMIT or the condition inside that query, or call the function in a statement of its own.",
-            ));
         }
-        Ok(())
+        self.open.iter().try_for_each(|open| open.turns.check_effect(writes))
     }
 
     /// Comes before one of a statement's several parts looks for the rows to change, which it must find in the snapshot.
@@ -272,6 +270,43 @@ impl Overlap {
     /// The innermost statement's watch, if it is such a query.
     pub fn gathering(&mut self) -> Option<&mut Watch> {
         self.unfetched.gathering(self.open.len())
+    }
+
+    /// The innermost statement has come to a row that PostgreSQL would now write.
+    pub fn take_turn(&mut self, table: Id, catalog: &Catalog) -> Result<()> {
+        take_turns(std::slice::from_mut(self.innermost()), table, true, catalog)
+    }
+
+    /// It has made all its calls. What its AFTER triggers do comes after them in any plan.
+    pub fn end_turns(&mut self) {
+        self.innermost().turns = Turns::default();
+    }
+
+    /// For a draw, or for `currval`. So many calls are under way.
+    pub fn use_sequence(&mut self, touch: Touch, depth: usize) -> Result<()> {
+        let own = self.innermost();
+        let is_own = own.depth == depth;
+        if is_own {
+            own.turns.begin_call(if let Touch::Draws(_) = touch { Callee::Draw } else { Callee::Currval });
+        }
+        let is_in_turn = self.open.iter_mut().all(|open| open.turns.touch(touch));
+        if is_own {
+            self.innermost().turns.end_call();
+        }
+        if is_in_turn { Ok(()) } else { Err(turns::out_of_turn("a sequence")) }
+    }
+
+    pub fn use_setting(&mut self, name: &str, changes: bool) -> Result<()> {
+        self.unfetched.visit(SETTINGS, false, usize::MAX)?;
+        for open in self.open.iter_mut().filter(|open| open.turns.is_watching()) {
+            if changes {
+                open.turns.check_effect(true)?;
+            }
+            if !open.turns.touch(if changes { Touch::Changes } else { Touch::Reads }(Shared::setting(name))) {
+                return Err(turns::out_of_turn(name));
+            }
+        }
+        Ok(())
     }
 
     /// For a use of a sequence, or for another effect that is not on a table.

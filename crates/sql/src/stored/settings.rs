@@ -156,6 +156,7 @@ impl Context {
         if let Some(at) = clause {
             running.clauses[at] = setting;
         } else {
+            running.overlap.use_setting(&setting.name, true)?;
             running.settings.retain(|it| it.name != setting.name || is_local && !it.is_local);
             running.settings.push(setting);
         }

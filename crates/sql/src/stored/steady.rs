@@ -57,6 +57,9 @@ impl Running {
     /// A STABLE function may be called once for all rows, so what it reads counts for its caller, unless a SET clause gave it.
     fn note_reading(&mut self, name: &str, value: Option<&str>, is_in_order: bool) -> Result<()> {
         let has_clause = self.clauses.iter().any(|it| it.name.eq_ignore_ascii_case(name));
+        if !has_clause {
+            self.overlap.use_setting(name, false)?;
+        }
         if let Some(caller) = self.overlap.stable_caller() {
             return if has_clause { Ok(()) } else { caller.note_setting(name, value, true) };
         }

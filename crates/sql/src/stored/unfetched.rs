@@ -52,6 +52,7 @@ struct When {
     events: usize,
 }
 
+#[derive(Clone)]
 pub struct Call {
     pub routine: Routine,
     pub arguments: Row,
@@ -135,15 +136,22 @@ impl Watch {
         self.locked.range((row, 0)..=(row, u64::MAX)).map(|it| it.1)
     }
 
-    /// The query has given all its `rows`. If it has made those of a WITH beforehand, only the count of events in its `sites`
-    /// tells which row each was for. Returns whether there is anything to watch for.
+    /// The query has given all its `rows`. If its `sites` run ahead, any event after their first may have been for the last
+    /// row. Such a call is made again for that too, and for the row that its number suggests. Returns whether there is anything
+    /// to watch for.
     pub fn end_query(&mut self, rows: usize, sites: Option<usize>, has_set: bool) -> bool {
         self.changed.extend(has_set.then_some((SETTINGS, When { row: rows, events: 0 })));
         if let Some(sites) = sites {
-            let calls = self.calls.iter_mut().map(|(when, _)| when);
-            for when in calls.chain(self.read.values_mut()).chain(self.changed.values_mut()) {
-                when.row = when.row.max(when.events.saturating_sub(1) / sites.max(1)).min(rows);
+            let (sites, last, mut again) = (sites.max(1), rows.saturating_sub(1), Vec::new());
+            for when in self.read.values_mut().chain(self.changed.values_mut()).filter(|it| it.events > sites)
+            {
+                when.row = when.row.max((when.events - 1) / sites).clamp(last, rows);
             }
+            for (when, call) in self.calls.iter_mut().filter(|(when, _)| when.events > sites) {
+                when.row = when.row.max((when.events - 1) / sites).min(rows);
+                again.extend((when.row < last).then(|| (When { row: last, ..*when }, call.clone())));
+            }
+            self.calls.append(&mut again);
         }
         self.calls.sort_by_key(|(when, _)| std::cmp::Reverse(when.row));
         self.level = None;

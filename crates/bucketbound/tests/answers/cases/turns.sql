@@ -240,3 +240,43 @@ WITH i AS (INSERT INTO a VALUES (11), (12) RETURNING n) INSERT INTO c SELECT n F
 WITH i AS (INSERT INTO a VALUES (13), (14) RETURNING n) UPDATE b SET n = (SELECT sum(n) FROM i)
 ? WITH u AS (UPDATE a SET n = -n WHERE n IN (9, 10) RETURNING n) INSERT INTO b SELECT n FROM u
 TABLE a
+
+## Invoices get their own numbers, wherever the call is (connected to it)
+CREATE TABLE readings (id int PRIMARY KEY, customer int, cents int); INSERT INTO readings SELECT n, n % 3, n * 100 FROM generate_series(1, 6) n
+CREATE TABLE invoices (number bigint, customer int PRIMARY KEY); CREATE TABLE counters (last int); INSERT INTO counters VALUES (0)
+CREATE FUNCTION following() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT coalesce(max(number), 0) + 1 FROM invoices); END'
+CREATE FUNCTION counted() RETURNS int LANGUAGE sql AS 'UPDATE counters SET last = last + 1 RETURNING last'
+CREATE FUNCTION payer(customer int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN customer; END'
+BEGIN; INSERT INTO invoices SELECT following(), payer(customer) FROM readings GROUP BY payer(customer) ORDER BY payer(customer) DESC RETURNING *; ROLLBACK
+BEGIN; WITH due AS (SELECT following(), id FROM readings) INSERT INTO invoices TABLE due ON CONFLICT DO NOTHING RETURNING *; ROLLBACK
+BEGIN; WITH batch AS (SELECT following() AS number FROM counters) INSERT INTO invoices SELECT number, id FROM batch, readings RETURNING *; ROLLBACK
+BEGIN; INSERT INTO invoices SELECT following(), r.id FROM readings r JOIN (SELECT id, payer(customer) FROM readings) p USING (id) ORDER BY r.id RETURNING *; ROLLBACK
+BEGIN; WITH due AS (SELECT counted() AS number, id FROM readings) INSERT INTO invoices SELECT number, id FROM due JOIN readings USING (id) RETURNING *; ROLLBACK
+BEGIN; WITH a AS (SELECT counted() AS n), b AS (SELECT n, counted() AS m FROM a) SELECT * FROM a, b; ROLLBACK
+BEGIN; MERGE INTO invoices USING (SELECT id FROM readings ORDER BY cents DESC) r ON false WHEN NOT MATCHED THEN INSERT VALUES (counted(), id); TABLE invoices; ROLLBACK
+BEGIN; SELECT id FROM (SELECT id, (SELECT counted()) FROM readings) r WHERE id = 9; TABLE counters; ROLLBACK
+BEGIN; SELECT counted() + unnest(ARRAY[1, 2]), payer(generate_series(1, 2)); TABLE counters; ROLLBACK
+
+## Calls that go by the time or the last draw wait for the sort (connected to it)
+CREATE SEQUENCE s; CREATE TABLE t (id int, drawn bigint, again bigint, at timestamptz)
+INSERT INTO t (id, at) SELECT n, clock_timestamp() FROM generate_series(1, 200) n ORDER BY -n LIMIT 150
+SELECT count(*), min(id), bool_and(at <= later) FROM (SELECT id, at, lag(at) OVER (ORDER BY id) AS later FROM t) s
+DO 'BEGIN INSERT INTO t SELECT -n, nextval(''s''), currval(''s'') FROM generate_series(1, 4) n ORDER BY -n; END'
+SELECT id, drawn, again FROM t WHERE id < 0
+CREATE TYPE mood AS ENUM ('low', 'high'); CREATE TABLE moods (m mood); INSERT INTO moods VALUES ('high'), ('low'), ('high')
+SELECT DISTINCT m, random() < 2 FROM moods ORDER BY m
+
+## A query that is planned again reads its variables (connected to it)
+CREATE TABLE t (n int); INSERT INTO t SELECT generate_series(1, 9)
+CREATE FUNCTION band(n int, width int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN n / width; END'
+CREATE FUNCTION half(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN n / 2; END'
+CREATE FUNCTION bands(width int, fewest int) RETURNS TABLE (a int, b int, c bigint) LANGUAGE plpgsql AS
+  'BEGIN RETURN QUERY SELECT band(n, width), half(n), count(*) FROM t WHERE n > fewest GROUP BY 1, 2; END'
+SELECT * FROM bands(4, 1)
+
+## COPY takes a control character as an escape
+CREATE TABLE t (id int, name text)
+COPY t FROM STDIN (FORMAT csv, QUOTE E'\b', DELIMITER E'\x3b') \data 1;a "b|2;c" d
+COPY t FROM STDIN (DELIMITER E'\073') \data 3;e
+COPY t TO STDOUT (DELIMITER E'\u0001', NULL E'\f')
+SELECT E'\x41g\1010\u0042\b\f\"\x4'
