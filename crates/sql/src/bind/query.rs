@@ -357,7 +357,10 @@ impl Binder<'_> {
         let rows = self.value_rows(values, |binder, row| binder.expressions(row))?;
         let column = |at: usize| self.unify("VALUES", rows.iter().map(|row| row[at].clone()).collect());
         let columns = (0..rows[0].len()).map(column).collect::<Result<Vec<_>>>()?;
-        let row = |at: usize| format!("({})", join(columns.iter().map(|column| column[at].collated()), ", "));
+        // SQLite would name a column after an outer one that is its first value.
+        let cell =
+            |value: &Typed| format!("{}{}", if value.direct.is_none() { "+" } else { "" }, value.collated());
+        let row = |at: usize| format!("({})", join(columns.iter().map(|column| cell(&column[at])), ", "));
         let source = self.new_source();
         let field = |(at, column): (usize, &Vec<Typed>)| {
             let name = format!("column{}", at + 1);

@@ -280,3 +280,8 @@ COPY t FROM STDIN (FORMAT csv, QUOTE E'\b', DELIMITER E'\x3b') \data 1;a "b|2;c"
 COPY t FROM STDIN (DELIMITER E'\073') \data 3;e
 COPY t TO STDOUT (DELIMITER E'\u0001', NULL E'\f')
 SELECT E'\x41g\1010\u0042\b\f\"\x4'
+
+## VALUES may list the columns of an outer row
+CREATE TABLE t (id int PRIMARY KEY, net numeric, tax numeric, word text); INSERT INTO t VALUES (1, 10.0, 9, 'b'), (2, NULL, 1.50, 'A')
+SELECT id, part, cents FROM t, LATERAL (VALUES (word, net), ('tax', tax)) v (part, cents) ORDER BY cents, 1
+SELECT id, (SELECT max(n) FROM (VALUES (net), (tax)) v (n)) FROM t
