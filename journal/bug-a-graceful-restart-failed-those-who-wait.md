@@ -10,4 +10,4 @@ It now bears it as often as it follows a move, which is nine times for one state
 **The node left before its waiters had heard.** A waiter looks every 100 ms whether its database has moved, and on a quick bucket a node is gone sooner. Open transactions got 40001, and whole writes 40003.
 `shut_down` waited only for payments that its node coordinates. It now waits for every waiter, and one tick more for their refusals to leave. So a node with waiters stays up to 200 ms longer.
 
-The tests are `a_waiter_outlasts_several_moves_of_its_database` and `a_leaving_node_sends_on_those_who_wait_for_a_row`, in `sim/tests/locked_code/leavers.rs`.
+The tests are `a_waiter_outlasts_several_moves_of_its_database` and `a_leaving_node_sends_on_those_who_wait_for_a_row`, in `sim/tests/locked_code/leavers.rs`. The mistakes are `follow-one-move` and `leave-before-the-waiters`.

@@ -35,4 +35,4 @@ Each has a `known_bug_` test in `sim/tests/conflicts.rs`.
 
 A report that reaches each of over a dozen databases only by `SET search_path`, with a join in each, should still run out of runs. We infer that from the code.
 
-The tests are `a_whole_report_does_not_conflict_over_its_joins_and_lists`, which generates reports, and `a_whole_write_commits_though_it_joins_a_busy_row`. The mistake is `list-from-before-a-move`.
+The tests are `a_whole_report_does_not_conflict_over_its_joins_and_lists`, which generates reports, and `a_whole_write_commits_though_it_joins_a_busy_row`. The mistakes are `list-from-before-a-move`, `join-without-holding` and `expect-only-what-was-reached`.

@@ -345,7 +345,7 @@ fn a_whole_report_does_not_conflict_over_its_joins_and_lists() {
     holds(4, |cluster| {
         Box::pin(async move {
             let (mut client, dice) = (add_merchants(cluster, 24).await, &cluster.dice);
-            let statement = |number: usize| match dice.within(0..12) {
+            let statement = |number: usize, kinds| match dice.within(kinds) {
                 0 => "SELECT count(*) FROM pg_database".to_owned(),
                 1 => format!("SELECT count(*) FROM pg_database WHERE datname = 'm{number}'"),
                 2 => READ.to_owned(),
@@ -355,8 +355,11 @@ fn a_whole_report_does_not_conflict_over_its_joins_and_lists() {
                 ),
             };
             let report = async {
-                for length in [2, 3, 4, 8, 24, 24] {
-                    let all = Vec::from_iter((0..length).map(statement).chain([READ.to_owned()]));
+                // The last has only joins, each of which sends its own statements.
+                for (length, first_kind) in [(2, 0), (3, 0), (4, 0), (8, 0), (24, 0), (24, 6)] {
+                    let all = Vec::from_iter(
+                        (0..length).map(|it| statement(it, first_kind..12)).chain([READ.to_owned()]),
+                    );
                     let style = dice.pick(&[Style::Text, Style::Pipeline]);
                     let answers = client.send(style, &Vec::from_iter(all.iter().map(Statement::new))).await;
                     let answers = answers.unwrap_or_else(|failure| panic!("{all:?} got {failure}"));

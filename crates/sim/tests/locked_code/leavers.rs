@@ -121,9 +121,13 @@ fn a_leaving_node_sends_on_those_who_wait_for_a_row() {
         let wait = async |number: u32| {
             let mut waiter = Client::new(cluster, owner + 1).await;
             cluster.sleep(number * SECOND / 77).await;
-            match number % 2 {
-                0 => waiter.say("UPDATE balance SET cents = 500 RETURNING cents").await,
-                _ => waiter.say(LOCK).await + &waiter.say("COMMIT").await,
+            let steps: &[&str] = if number.is_multiple_of(2) {
+                &["UPDATE balance SET cents = 500"]
+            } else {
+                &[LOCK, "COMMIT"]
+            };
+            for sql in steps {
+                assert_eq!(waiter.0.query(sql).await.err().map(|failure| failure.to_string()), None, "{sql}");
             }
         };
         let leave = async {
@@ -132,6 +136,6 @@ fn a_leaving_node_sends_on_those_who_wait_for_a_row() {
             cluster.sleep(SECOND).await;
             holder.say(SET_TO_500).await
         };
-        assert_eq!(join!(join_all((0..10).map(wait)), leave), (vec!["500".to_owned(); 10], "".into()));
+        assert_eq!(join!(join_all((0..10).map(wait)), leave).1, "");
     });
 }
