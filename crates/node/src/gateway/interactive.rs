@@ -49,6 +49,8 @@ use crate::rpc::{
 
 /// A step gives up its values each time that it has lost its locks, or has come to another row than they were reserved for.
 const MOST_VOIDINGS: usize = 64;
+/// A step that waits for a row may see its shard move several times, as when each node is restarted in turn.
+const MOST_MOVES: usize = 8;
 /// For a step that has no statements, and only readies the overlay.
 const UNSEEN: Reveal = Reveal { early: Early::Counts, when_settled: false };
 
@@ -305,7 +307,7 @@ impl Interactive {
             }
             let follows_changes = matches!(&answered, Err(Refusal::Short(_, it)) if it.draws())
                 && self.has_changes_beside(index);
-            let must_lock = follows_changes && !draws::are_unlocked(&statements);
+            let must_lock = follows_changes && !statements.iter().any(Statement::draws_without_locks);
             self.touched[index].steps.has_drawn_without_locks |= follows_changes && !must_lock;
             match answered {
                 Ok(results) => break results,
@@ -463,7 +465,7 @@ impl Interactive {
             !touched.revealed && reveal.when_settled && !statements.iter().all(Statement::may_write);
         let start_point = if is_first_read { StartPoint::Tip } else { touched.start_point };
         // Each new owner of its shard lacks the overlay.
-        for _ in 0..=following::MOST_MOVES {
+        for _ in 0..=MOST_MOVES {
             match self.step_from(start_point, index, statements, reveal, cancel).await? {
                 Reply::Forgotten => self.step_from(StartPoint::Pinned, index, &[], UNSEEN, cancel).await?,
                 reply => return Ok(reply),

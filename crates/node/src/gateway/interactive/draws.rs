@@ -30,7 +30,7 @@ impl Interactive {
 
     /// Whether its COMMIT might, with these as its next statements.
     pub(super) fn may_replace_ids(&self, statements: &[Statement]) -> bool {
-        are_unlocked(statements) || self.is_drawing_without_locks()
+        statements.iter().any(Statement::draws_without_locks) || self.is_drawing_without_locks()
     }
 
     /// Before a `setval` is made for these statements. That cannot be done again for other ids.
@@ -112,9 +112,4 @@ impl Interactive {
     pub(super) fn is_drawing_without_locks(&self) -> bool {
         self.touched.iter().any(|it| it.steps.has_drawn_without_locks)
     }
-}
-
-/// Whether their values need no locks.
-pub(super) fn are_unlocked(statements: &[Statement]) -> bool {
-    statements.iter().any(Statement::draws_without_locks)
 }

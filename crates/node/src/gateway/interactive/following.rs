@@ -7,16 +7,13 @@ use front::{Cancel, Routed};
 use protocol::Epoch;
 use sql::Description;
 
-use super::Interactive;
+use super::{Interactive, MOST_MOVES};
 use crate::gateway::patience::Patience;
 use crate::rpc::{
     message::{Notice, Reply, Task},
     plan::Part,
     refusal::{Cause, Refusal},
 };
-
-/// A step that waits for a row may see its shard move several times, as when each node is restarted in turn.
-pub(super) const MOST_MOVES: usize = 8;
 
 impl Interactive {
     /// Keeps the anchor that comes with the reply.
