@@ -30,6 +30,7 @@ Calls that we make ahead of PostgreSQL go into a *strand* of their own. Those th
 ## What the generated test found besides
 
 - An `UPDATE` in a function did not count as a read of its table, so two calls of a counter exchanged their values.
+- In `INSERT ... SELECT`, a `BEFORE` trigger saw the last row's `currval`, and the setting that a call had made for the last row.
 - A loop's body saw a setting that its query had made for a later row.
 - `SELECT DISTINCT f(id) ... LIMIT 1` stopped after one call. PostgreSQL makes all.
 - A function that writes was never called in a scalar subquery that nothing read.

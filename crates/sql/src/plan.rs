@@ -463,6 +463,17 @@ pub enum WriteKind {
     Merge(Sql, Vec<Type>, Vec<When>),
 }
 
+impl WriteKind {
+    pub fn adds_one_row(&self) -> bool {
+        matches!(self, Self::Insert(NewRows::Values(rows, _), _) if rows.len() == 1)
+    }
+
+    /// Whether all its rows are worked out before any meets a BEFORE trigger. See [`Write::streams`].
+    pub fn gathers(&self, streams: bool) -> bool {
+        !(streams && matches!(self, Self::Insert(NewRows::Values(..) | NewRows::Copy(..), _)))
+    }
+}
+
 /// A clause of a MERGE. Its scalars are over the rows of that query.
 pub struct When {
     pub is_matched: bool,

@@ -15,7 +15,7 @@ use crate::{
 const TABLES: &str = "
     CREATE TABLE src (id int PRIMARY KEY, x bigint); INSERT INTO src SELECT n, 0 FROM generate_series(1, 13) n;
     CREATE TABLE one (n int PRIMARY KEY); INSERT INTO one VALUES (1); CREATE TABLE tally AS SELECT 0::bigint AS n;
-    CREATE TABLE t (id int, x bigint); CREATE TABLE relayed (LIKE t); CREATE TABLE log (n int); CREATE SEQUENCE s;
+    CREATE TABLE t (id int, x bigint); CREATE TABLE relayed (LIKE t); CREATE TABLE passed (LIKE t); CREATE TABLE log (n int); CREATE SEQUENCE s;
     CREATE FUNCTION in_sql(n int) RETURNS bigint LANGUAGE sql AS 'SELECT n * 100 + count(*) FROM t'";
 
 const CODE: &str = "
@@ -93,7 +93,7 @@ const PLACES: [&str; 38] = [
 
 /// They read the query as `{query}`, and work `{call}` out for its rows.
 const PLAIN_READERS: usize = 3;
-const READERS: [&str; 16] = [
+const READERS: [&str; 17] = [
     "INSERT INTO t SELECT id, x * 1000 + {call} FROM ({query}) q",
     "INSERT INTO t SELECT id, x * 1000 + {call} FROM ({query}) q LIMIT 2",
     "WITH q AS ({query}) INSERT INTO t SELECT id, x * 1000 + {call} FROM q",
@@ -102,6 +102,8 @@ const READERS: [&str; 16] = [
     "MERGE INTO t USING (SELECT id AS n, x AS y FROM ({query}) q) q ON false WHEN NOT MATCHED THEN INSERT VALUES (n, y * 1000 + {first})",
     "INSERT INTO t SELECT id, x * 1000 + {call} FROM ({query}) q WHERE NOT EXISTS (SELECT FROM t WHERE t.id = q.id) ON CONFLICT DO NOTHING",
     "INSERT INTO relayed SELECT id, x * 1000 + {call} FROM ({query}) q",
+    "CREATE OR REPLACE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.x = NEW.x * 1000 + {first}; RETURN NEW; END $$; \
+     CREATE OR REPLACE TRIGGER pass BEFORE INSERT ON passed FOR EACH ROW EXECUTE FUNCTION pass(); INSERT INTO passed {query} RETURNING *",
     "INSERT INTO t VALUES (2, 0), (3, 0); UPDATE t SET x = (SELECT sum(x) FROM ({query}) q WHERE q.id <= t.id) + {call}",
     "INSERT INTO t VALUES (2, 0), (3, 0); DELETE FROM t WHERE id + 0 = 3 OR id IN (SELECT id FROM ({query}) q) RETURNING {call}",
     "SELECT id, x, {call} FROM ({query}) q",
@@ -192,7 +194,7 @@ async fn each_call_in_each_place_stores_the_same_rows() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn so_it_does_where_every_function_is_one_query() -> Result<()> {
     let mut cases = every_case(&[7, 8]);
-    cases.retain(|it| !it.sql.contains("same("));
+    cases.retain(|it| !it.sql.contains("same(") && !it.sql.contains("CREATE"));
     compare(&[TABLES], cases).await
 }
 

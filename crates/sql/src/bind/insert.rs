@@ -34,10 +34,12 @@ impl<'a> Binder<'a> {
         let source = self.new_rows(target, insert)?;
         let (own_constants, earlier_reads) =
             (earlier_constants..self.constants.found.len(), self.reads.len());
+        let first_site = self.sites.len();
         let on_conflict = insert
             .on_conflict
             .map(|clause| self.row_by_row(|binder| binder.on_conflict(target, name, clause)))
             .transpose()?;
+        self.sites.follow_triggers(first_site);
         let (mut names, _) = self.target_row(target, name, Place::Input(0))?;
         // Applications ask whether it is 0, to learn whether an upsert inserted.
         let xmax = match on_conflict {

@@ -36,6 +36,8 @@ pub struct Site {
     is_apart: bool,
     /// It is in a subquery that reads no outer row, and whose rows a plan may keep.
     may_be_kept: bool,
+    /// It is for a row that is being written, and has been through its BEFORE triggers.
+    follows_triggers: bool,
     awaits_reader: bool,
 }
 
@@ -61,7 +63,7 @@ impl Sites {
 
     pub fn add(&mut self, callee: Callee) {
         let (number, timing) = (self.new_number(), Timing::ByRow);
-        let (strand, follows, is_apart, may_be_kept, awaits_reader) = Default::default();
+        let (strand, follows, is_apart, may_be_kept, follows_triggers, awaits_reader) = Default::default();
         self.all.push(Site {
             callee,
             number,
@@ -71,6 +73,7 @@ impl Sites {
             follows,
             is_apart,
             may_be_kept,
+            follows_triggers,
             awaits_reader,
         });
     }
@@ -212,6 +215,20 @@ impl Sites {
     /// They are for rows that follow those of other sites, as in VALUES.
     pub fn follow(&mut self, first: usize) {
         self.each(self.since(first), |site| site.follows = true);
+    }
+
+    pub fn follow_triggers(&mut self, first: usize) {
+        self.each(self.since(first), |site| site.follows_triggers = true);
+    }
+
+    /// For a write that works out all its rows before the first meets a BEFORE trigger.
+    pub fn precede_triggers(&mut self, first: usize) {
+        let strand = self.new_number();
+        self.each(self.since(first), |site| {
+            if !site.follows_triggers && site.timing != Timing::First && site.strand == 0 {
+                site.strand = strand;
+            }
+        });
     }
 
     /// The reader may stop before the last row.

@@ -186,7 +186,9 @@ impl<'a> Binder<'a> {
                 self.run_beforehand(schema, &member.query, whole, members)?;
                 let first_site = self.sites.len();
                 let (_, step, fields) = self.write(schema, statement)?;
-                self.sites.shuffle(self.sites.since(first_site));
+                if !matches!(&step, Step::Write(write) if write.kind.adds_one_row()) {
+                    self.sites.shuffle(self.sites.since(first_site));
+                }
                 self.sites.come_first(self.sites.since(first_site));
                 // Its own members are out of sight from here on.
                 self.common_tables[index..].iter_mut().for_each(|inner| inner.name.clear());
@@ -229,7 +231,7 @@ impl<'a> Binder<'a> {
 
     fn write(&mut self, schema: &Schema, statement: &Statement) -> Result<Bound> {
         self.writes = true;
-        let (mut at_once, mut alone) = (None, None);
+        let (mut at_once, mut alone, first_site) = (None, None, self.sites.len());
         let (command, target, kind, mut fields) = match statement {
             Statement::Insert(insert) => {
                 let insert = Insert::of(insert)?;
@@ -274,7 +276,7 @@ impl<'a> Binder<'a> {
         };
         let table = target.table;
         self.need_for_write(&target, &kind)?;
-        let earlier_reads = self.reads.len();
+        let (earlier_reads, later_sites) = (self.reads.len(), self.sites.len());
         let row_checks = self.row_checks(&target, &kind)?;
         let policies_read_table = self.reads[earlier_reads..].contains(&table.id);
         let shown_by = if command == Command::Delete { Vec::new() } else { self.check_options(&target)? };
@@ -330,6 +332,10 @@ impl<'a> Binder<'a> {
             && !writer.reads_itself
             && writer.judged_ahead().is_empty()
             && !is_seen;
+        self.sites.follow_triggers(later_sites);
+        if writer.is_edited() && kind.gathers(streams) && !kind.adds_one_row() {
+            self.sites.precede_triggers(first_site);
+        }
         let (at_once, alone) = if writer.triggered.is_some() || !self.interpreted.is_empty() {
             (None, None)
         } else {
@@ -359,12 +365,12 @@ impl<'a> Binder<'a> {
         names: Namespace,
     ) -> Result<Option<Vec<Field>>> {
         let Some(list) = list else { return Ok(None) };
-        Ok(Some(
-            self.within(Scope::new(names, Clause::RETURNING), |binder| {
-                binder.row_by_row(|binder| binder.outputs(list))
-            })?
-            .0,
-        ))
+        let first_site = self.sites.len();
+        let (fields, _) = self.within(Scope::new(names, Clause::RETURNING), |binder| {
+            binder.row_by_row(|binder| binder.outputs(list))
+        })?;
+        self.sites.follow_triggers(first_site);
+        Ok(Some(fields))
     }
 
     fn copy_out(

@@ -315,10 +315,8 @@ impl Changer<'_> {
         self.may_lose_parents = !only_adds && !write.table.children.is_empty();
         self.latest_parents = Default::default();
         let (mut waiting, mut joined) = (Vec::new(), VecDeque::new());
-        let has_no_query =
-            matches!(write.kind, WriteKind::Insert(NewRows::Values(..) | NewRows::Copy(..), _));
         let may_catch_up = self.may_catch_up(&progress);
-        let gathers = may_catch_up || write.table.is_edited() && !(write.streams && has_no_query);
+        let gathers = may_catch_up || write.table.is_edited() && write.kind.gathers(write.streams);
         if gathers {
             self.enter_stage(Stage::Gathering(0));
         }

@@ -170,10 +170,11 @@ pub fn currval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     let catalog = context.catalog.clone();
     let named = arguments.first().map(|oid| catalog.sequence(oid.int() as Id)).transpose()?;
     let (id, is_in_code) = (named.map(|sequence| sequence.id), context.is_in_stored_code());
-    if let Some(id) = id.or(context.counters.drew.as_ref().and_then(|it| it.last)) {
+    let recalled = id.or(context.counters.drew.as_ref().and_then(|it| it.last));
+    if let Some(id) = recalled {
         context.affect(id)?;
     }
-    context.use_sequence(Touch::Recalls(id))?;
+    context.use_sequence(Touch::Recalls(recalled))?;
     let may_read = |id| context.check_sequence_rights(id, Allowed::USAGE | Allowed::SELECT);
     // The statements of stored code come in a known order.
     if let Some(own) = context.counters.drew.as_ref().filter(|_| is_in_code)

@@ -38,7 +38,7 @@ pub enum Touch {
     Changes(Shared),
     /// Two draws in another order only exchange their values.
     Draws(Id),
-    /// `currval`, or with no sequence `lastval`.
+    /// `currval` or `lastval`. The latter has no sequence before the statement's first draw.
     Recalls(Option<Id>),
 }
 

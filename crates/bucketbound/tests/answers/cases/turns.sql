@@ -253,9 +253,19 @@ BEGIN; WITH batch AS (SELECT following() AS number FROM counters) INSERT INTO in
 BEGIN; INSERT INTO invoices SELECT following(), r.id FROM readings r JOIN (SELECT id, payer(customer) FROM readings) p USING (id) ORDER BY r.id RETURNING *; ROLLBACK
 BEGIN; WITH due AS (SELECT counted() AS number, id FROM readings) INSERT INTO invoices SELECT number, id FROM due JOIN readings USING (id) RETURNING *; ROLLBACK
 BEGIN; WITH a AS (SELECT counted() AS n), b AS (SELECT n, counted() AS m FROM a) SELECT * FROM a, b; ROLLBACK
+BEGIN; WITH head AS (INSERT INTO invoices VALUES (counted(), 0) RETURNING *) INSERT INTO invoices SELECT number + counted(), id FROM head, readings RETURNING *; ROLLBACK
 BEGIN; MERGE INTO invoices USING (SELECT id FROM readings ORDER BY cents DESC) r ON false WHEN NOT MATCHED THEN INSERT VALUES (counted(), id); TABLE invoices; ROLLBACK
 BEGIN; SELECT id FROM (SELECT id, (SELECT counted()) FROM readings) r WHERE id = 9; TABLE counters; ROLLBACK
 BEGIN; SELECT counted() + unnest(ARRAY[1, 2]), payer(generate_series(1, 2)); TABLE counters; ROLLBACK
+
+## A trigger sees the draw for its own row (connected to it)
+CREATE TABLE t (id serial, n int, seen bigint); CREATE TABLE audit (id serial, n int)
+CREATE FUNCTION audited() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit (n) VALUES (NEW.n); NEW.seen = lastval(); RETURN NEW; END'
+CREATE TRIGGER noted BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION audited()
+INSERT INTO t (n) SELECT generate_series(1, 3) RETURNING *
+CREATE OR REPLACE FUNCTION audited() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.seen = currval('t_id_seq'); RETURN NEW; END $$
+INSERT INTO t (n) VALUES (4), (5) RETURNING *
+? INSERT INTO t (n) SELECT generate_series(6, 8) RETURNING *
 
 ## Calls that go by the time or the last draw wait for the sort (connected to it)
 CREATE SEQUENCE s; CREATE TABLE t (id int, drawn bigint, again bigint, at timestamptz)
