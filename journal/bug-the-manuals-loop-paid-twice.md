@@ -18,6 +18,8 @@ Django's loop rolls back by itself, so that it sees the ROLLBACK's 40001. The pa
 An independent test of that fix, run by a model, broke it in two ways. A COMMIT with 40003 runs the *rollback* hooks of Rails and SQLAlchemy, and a hook's 40001 then hid the doubt: 11 calls of 1,539 paid twice. The loops now look through all of an error's causes.
 And work that caught a 40001 was rolled back in silence, and reported as paid. Each loop now ends the work with `SELECT 1`, which fails in such a transaction, and waits for no bucket.
 
+A second such test followed our advice to set the tenant's path inside the work. The key is stored before that, so it went to the last tenant's database, and a payment was made twice. The page now says where to choose the tenant.
+
 ## Tests
 
 `crates/bucketbound/tests/clients/loops.rs` pastes each block of the page into a program. Four of those pay from one row, with a hook that always gets 40001, while the owner and then their own node are killed. Django and SQLAlchemy run in `./test`, on psycopg 3 and psycopg2. Rails, Prisma and Hibernate run in `./test applications`.
