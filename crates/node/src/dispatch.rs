@@ -155,12 +155,13 @@ impl Handler for Incarnation {
                 plain(self.health.unless_canceled(&cancel.unwrap_or_default(), news).await)
             }),
             Request::Scan(scan, groups) => Box::pin(async move {
-                plain(
-                    self.health
-                        .unless_canceled(&cancel.unwrap_or_default(), self.scanner.answer(scan, groups))
-                        .await,
-                )
+                let scanned = self.scanner.answer(scan, groups);
+                plain(self.health.unless_canceled(&cancel.unwrap_or_default(), scanned).await)
             }),
+            Request::ScanForAnswers(mut scan, groups) => {
+                Arc::make_mut(&mut scan).gather.keeps_answers = true;
+                self.handle(Request::Scan(scan, groups), cancel)
+            }
             Request::Recall(shard) => {
                 Box::pin(async move { plain(self.shared_copies.give_back(&shard).await) })
             }

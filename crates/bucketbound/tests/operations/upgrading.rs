@@ -121,6 +121,14 @@ async fn upgrade_roll_back_and_upgrade(options: Options, releases: Releases) -> 
     let refusal = complaint(cluster, &finish).await?;
     let names = |node| refusal.contains(&rig.wires.proxy_address(node).to_string());
     assert_eq!([0, 1, 2].map(names), [false, true, true], "{refusal}");
+    // Each release reads a fleet table from the other's owners.
+    let table =
+        "CREATE FOREIGN TABLE IF NOT EXISTS accounts (database name) SERVER fleet OPTIONS (databases 'd*')";
+    for node in rig.nodes().filter(|_| matches!(releases, Releases::LastAndThis { .. })) {
+        let sql = &mut connect(cluster, node).await?;
+        insist(sql, table).await?;
+        timeout(60 * SECOND, insist(sql, "SELECT count(*) FROM accounts")).await??;
+    }
     // Each release recovers a log of the other's.
     for (node, is_newer) in [(0, true), (1, false)] {
         rig.kill(node).await;

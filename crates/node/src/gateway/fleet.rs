@@ -30,7 +30,8 @@ impl Client {
         }
         let pile = Pile::new(&node.shared, &scan);
         let ask = async |(owner, groups): (IncarnationId, Vec<_>)| {
-            let request = Request::Scan(scan.clone(), groups.clone());
+            let kind = if scan.gather.keeps_answers { Request::ScanForAnswers } else { Request::Scan };
+            let request = kind(scan.clone(), groups.clone());
             match node
                 .peers
                 .call_cancellably(owner, request, Some(&Cancel::default()))

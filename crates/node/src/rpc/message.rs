@@ -358,6 +358,8 @@ pub enum Request {
     Reopened,
     /// As `Ship`, for some of the groups. From format 15.
     ShipSlice(Timestamp, Duration, Slice),
+    /// As `Scan`, for one that [keeps answers](sql::across::Gather::keeps_answers). From format 15.
+    ScanForAnswers(Arc<Scan>, Vec<(GroupId, bool)>),
 }
 
 /// The waves that give a moment its [place in the order](crate::cluster::ordering).

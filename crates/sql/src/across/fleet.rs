@@ -48,6 +48,8 @@ pub struct Gather {
     pub merge: Option<Statement>,
     pub most_bytes: usize,
     /// The part is a client's own query, and each database gives one row: its name, and its whole answer as JSON.
+    /// Format 14 has no room for this, so it travels as the kind of request.
+    #[serde(skip)]
     pub keeps_answers: bool,
 }
 
