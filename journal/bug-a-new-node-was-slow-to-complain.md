@@ -10,8 +10,7 @@ It had just joined and changed its standing, so it had stored heartbeats early. 
 its clock seemed to run three times too fast. Its next heartbeats were stalled too, so that belief lasted, and the watchdog
 waited 14 s to complain where 4 s is meant.
 
-That wait now goes by `Members::proven_clock_speed`, which compares the dates with when we saw those heartbeats. It differs
-only for a node whose clock wrongly seems to race and whose requests stay slow for 4 s.
+We first mended only that wait. Then seed 2595 of `storm_of_shared_reads` met a third: a young node lost its writes of a lease's witness, and complained after 12 s.
+So `Members::clock_speed` itself now compares the dates with when we saw those heartbeats, for every wait. The test is `heartbeats_that_are_stored_early_do_not_make_our_clock_race`.
 
-Not tried: correcting `clock_speed` itself. Other waits are still too long for a few heartbeats after such a start.
 This does not explain [the older case](bug-a-payment-kept-depending-on-aborted-ones.md), which has not been replayed.

@@ -9,4 +9,4 @@ The heartbeats that would have put that right were stalled too.
 
 A trial that takes half that wait, and would be slow even by the fastest clock that we allow for, now brings a complaint at once. The node is replaced 4.2 s sooner.
 
-The estimate itself is unchanged: it still counts each heartbeat as a full period. The race has no story of its own yet.
+The estimate itself [has been corrected since](bug-a-new-node-was-slow-to-complain.md).

@@ -127,7 +127,9 @@ async fn upgrade_roll_back_and_upgrade(options: Options, releases: Releases) -> 
     for node in rig.nodes().filter(|_| matches!(releases, Releases::LastAndThis { .. })) {
         let sql = &mut connect(cluster, node).await?;
         insist(sql, table).await?;
-        timeout(60 * SECOND, insist(sql, "SELECT count(*) FROM accounts")).await??;
+        // These nodes keep no history, so an owner may answer that the moment has gone.
+        let counted = timeout(60 * SECOND, insist(sql, "SELECT count(*) FROM accounts")).await?;
+        assert!(counted.as_ref().err().is_none_or(|it| it.code() == Some("22023")), "{counted:?}");
     }
     // Each release recovers a log of the other's.
     for (node, is_newer) in [(0, true), (1, false)] {

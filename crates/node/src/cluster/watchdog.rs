@@ -248,8 +248,7 @@ impl Watchdog {
             };
             // Our clock may only seem to race, and the heartbeats that would show that are stalled too.
             let is_slow_by_any_clock = took >= (limit / 2).max(SLOW * Members::FASTEST_CLOCK);
-            let patience = limit.min(SLOW_FOR / 2 * self.members.proven_clock_speed());
-            if self.host.now() - began >= patience || is_slow_by_any_clock {
+            if self.host.now() - began >= limit.min(self.by_our_clock(SLOW_FOR / 2)) || is_slow_by_any_clock {
                 if !self.state.lock().complaints.contains_key(&Symptom::SlowRequests) {
                     tracing::warn!(trial = %request.key, ?delay, "our work has stalled");
                 }

@@ -299,20 +299,16 @@ impl Members {
 
     /// About how many of our seconds make one of the bucket's. It is 1 unless our clock races. The waits for a slow bucket
     /// count too, but only the shortest, since the others may hold a jump.
+    ///
+    /// A node that joins or changes its standing stores some heartbeats early. So the speed is only as much as the times when we
+    /// saw them bear out.
     pub fn clock_speed(&self) -> u32 {
         let seen_at = Vec::from(self.state.lock().beats_seen_at.clone());
         let shortest =
             seen_at.windows(2).map(|pair| pair[0] - pair[1]).min().filter(|_| seen_at.len() > PACES);
-        self.speed_with_beats_every(BEAT_EVERY.max(shortest.unwrap_or_default()))
-    }
-
-    /// As much of [`Self::clock_speed`] as the times when we saw our heartbeats bear out. A node that joins or changes its
-    /// standing stores some early, and then its clock seems to race until later ones have been stored.
-    pub fn proven_clock_speed(&self) -> u32 {
-        let speed = self.clock_speed();
+        let speed = self.speed_with_beats_every(BEAT_EVERY.max(shortest.unwrap_or_default()));
         let state = self.state.lock();
-        let seen_at = &state.beats_seen_at;
-        let (Some(&newest), Some(&oldest)) = (seen_at.front(), seen_at.back()) else { return speed };
+        let (Some(&newest), Some(&oldest)) = (seen_at.first(), seen_at.last()) else { return speed };
         match state.paces.iter().take(seen_at.len() - 1).sum() {
             Duration::ZERO => speed,
             moved => ((newest - oldest).div_duration_f32(moved).round() as u32).max(1).min(speed),
@@ -641,6 +637,23 @@ mod tests {
 
     use super::*;
     use crate::{Clock, Decisions, Tuning, names::NodeId};
+
+    #[tokio::test(start_paused = true)]
+    async fn heartbeats_that_are_stored_early_do_not_make_our_clock_race() {
+        let host = Host::paused(|| u64::MAX / 2);
+        let bucket = Bucket::new(host.clone(), Arc::new(MemoryStore::new(host.clone(), Latency::NONE)));
+        let (clock, decisions) = (Clock::new(&host), Decisions::new(&host, &bucket));
+        let log = Log::start(&host, &bucket, &clock, &decisions, IncarnationId(1), &Tuning::default());
+        let members = Members::join(&host, &bucket, &log, Location::default(), false).await;
+        for _ in 0..3 {
+            host.sleep(Duration::from_secs(1)).await;
+            members.uncordon();
+            members.store_beat().await;
+            members.refresh().await;
+        }
+        assert_eq!(members.state.lock().paces, [Duration::from_secs(1); 3]);
+        assert_eq!(members.clock_speed(), 1);
+    }
 
     #[tokio::test]
     async fn all_agree_on_the_successor_of_a_node_whose_mark_has_come_back() {
