@@ -250,6 +250,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md) | open |
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
 | sql | [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md) | open |
+| sql | [With the path at one merchant, a search of all schemas left the others out](bug-a-search-from-a-merchant-left-the-others-out.md) | open |
 | sql | [Two merchants' oids can overlap](bug-small-differences-that-give-no-error.md) | open |
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
 | sessions | [A vanished client kept its locks for a quarter of an hour](bug-a-vanished-client-kept-its-locks.md) | open |
@@ -288,6 +289,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [When a paused node came back, its busiest database's backlog stalled bystanders for over a second](bug-a-stand-in-coordinated-a-busy-database.md) | fixed |
 | committing | [A whole payment across databases starved behind lockers](bug-a-whole-payment-starves-behind-lockers.md) | fixed |
 | committing | [An id was out of order after a takeover](bug-an-id-was-out-of-order-after-a-takeover.md) | fixed |
+| committing | [An UPDATE starved among those who draw ids](bug-an-update-starved-among-those-who-draw.md) | fixed |
 | committing | [An upgrade failed the open transactions of workers](bug-an-upgrade-failed-open-workers.md) | fixed |
 | committing | [An answer matched no group, and its node panicked](bug-answer-matched-no-group.md) | fixed |
 | committing | [clock_timestamp() conflicted with itself](bug-clock-timestamp-conflicted-with-itself.md) | fixed |
@@ -297,6 +299,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [The fixes for refused workers let a replay miss free rows](bug-looser-replays-missed-free-rows.md) | fixed |
 | committing | [Losing the only copy of a decision undid a payment, or halved it](bug-one-copy-of-a-decision-was-not-enough.md) | fixed |
 | committing | [Payments missed every deadline beside a node that was a little slow](bug-payments-miss-their-deadline-beside-a-slow-node.md) | fixed |
+| committing | [Payments that draw a serial id all but stopped](bug-payments-that-draw-ids-all-but-stopped.md) | fixed |
 | committing | [Slow payments locked each other out](bug-slow-payments-locked-each-other-out.md) | fixed |
 | committing | [Under overload, a slow payment was refused long after it was sent](bug-slow-payments-were-refused-late.md) | fixed |
 | committing | [Some commits changed rows that others had locked](bug-some-commits-passed-row-locks.md) | fixed |
@@ -304,9 +307,11 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A transaction with the last serial never expired](bug-the-last-serial-never-expired.md) | fixed |
 | committing | [Two fixes brought needless errors](bug-three-needless-errors-of-locks-and-import.md) | fixed |
 | committing | [Two single objects stopped databases that could do without them](bug-two-single-objects-still-stop-databases.md) | fixed |
+| committing | [Whole transactions with a join or a list conflicted at every try](bug-whole-joins-and-lists-conflicted.md) | fixed |
 | ownership | [A damaged batch or segment of a dead node kept all its databases out](bug-a-damaged-batch-stopped-every-database.md) | fixed |
 | ownership | [A drain paused databases for over 2 s](bug-a-drain-paused-databases-for-too-long.md) | fixed |
 | ownership | [A gateway waits for a database's last owner](bug-a-gateway-waits-for-the-last-owner.md) | fixed |
+| ownership | [A graceful restart failed those who wait for a lock](bug-a-graceful-restart-failed-those-who-wait.md) | fixed |
 | ownership | [A node that failed amid a handover stalled bystanders for up to 3.4 s](bug-a-handover-added-to-a-stall.md) | fixed |
 | ownership | [A database was stopped for a move while the link was full](bug-a-handover-waited-for-a-full-link.md) | fixed |
 | ownership | [A handover stopped a group for as long as one member's upload took](bug-a-handover-waited-for-an-upload.md) | fixed |
@@ -472,6 +477,8 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A constant that fails did not stop a write, if it was in a subquery](bug-a-failing-constant-did-not-stop-a-write.md) | fixed |
 | sql | [A subquery gave a row although its HAVING was false](bug-a-false-having-gave-a-row.md) | fixed |
 | sql | [An aggregate with FILTER left out rows of a frame that began after its row](bug-a-filtered-window-left-out-rows.md) | fixed |
+| sql | [A fleet table gave 42803 and 40001 for what it does not support](bug-a-fleet-table-gave-the-wrong-refusal.md) | fixed |
+| sql | [A fleet table lost a collation, and refused a wider type](bug-a-fleet-table-lost-a-collation-and-refused-a-wider-type.md) | fixed |
 | sql | [A function in SQL was cut short, or locked nothing](bug-a-function-in-sql-was-cut-short.md) | fixed |
 | sql | [A function in SQL read its times in UTC](bug-a-function-read-times-in-utc.md) | fixed |
 | sql | [A function's cursor replaces an open one of its name](bug-a-functions-cursor-replaces-its-namesake.md) | fixed |
@@ -494,6 +501,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A member's trigger missed what a later part of its WITH inserted](bug-a-members-trigger-missed-a-later-insert.md) | fixed |
 | sql | [A name that the scanner missed was found in the wrong merchant](bug-a-missed-name-hit-another-merchant.md) | fixed |
 | sql | [`upper` and `ILIKE` on a `name` knew letters beyond ASCII](bug-a-name-knew-letters-beyond-ascii.md) | fixed |
+| sql | [A name that no entry of the search path had was refused](bug-a-name-that-no-entry-had-was-refused.md) | fixed |
 | sql | [A new generated column held wrong values](bug-a-new-generated-column-held-wrong-values.md) | fixed |
 | sql | [A table that was made from the catalogs listed itself](bug-a-new-table-listed-itself.md) | fixed |
 | sql | [A partitioned table's primary key held NULLs](bug-a-parents-primary-key-held-nulls.md) | fixed |
@@ -504,8 +512,10 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A row trigger limits the size of a lone COPY](bug-a-row-trigger-limits-a-lone-copy.md) | fixed |
 | sql | [A search of the catalogs found no merchant](bug-a-search-of-the-catalogs-found-no-merchant.md) | fixed |
 | sql | [A search path of `shop--eu` paid `shop`](bug-a-search-path-led-to-another-merchant.md) | fixed |
+| sql | [A report in a function got XX000](bug-a-second-plan-in-stored-code-panicked.md) | fixed |
 | sql | [A sequence that was read as a table missed what others had drawn](bug-a-sequence-was-read-as-of-the-snapshot.md) | fixed |
 | sql | [A `setval` could take effect after its 40001](bug-a-setval-landed-after-its-refusal.md) | fixed |
+| sql | [A table of the search path's second database was "not visible"](bug-a-shared-table-was-not-visible.md) | fixed |
 | sql | [A panic in one statement stopped the node, and then each next owner](bug-a-statement-stops-the-node.md) | fixed |
 | sql | [A stopped logarithm never ended](bug-a-stopped-logarithm-never-ended.md) | fixed |
 | sql | [A stored definition changed its meaning, by the search path or after a rename](bug-a-stored-definition-changed-its-meaning.md) | fixed |
@@ -525,6 +535,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A statement's own cascade deleted the row that it had written, and orphans committed](bug-cascade-deleted-a-row-of-its-own-statement.md) | fixed |
 | sql | [Stored code failed before it had its lock](bug-code-failed-before-it-had-its-lock.md) | fixed |
 | sql | [COMMIT did its deferred work out of order](bug-commit-did-its-deferred-work-out-of-order.md) | fixed |
+| sql | [COPY refused `QUOTE E'\b'`](bug-copy-refused-an-escaped-quote.md) | fixed |
 | sql | [COMMIT stored a currval that its own replay had not drawn](bug-currval-survives-the-replay.md) | fixed |
 | sql | [Differences from PostgreSQL were listed, and neither mended nor refused](bug-differences-were-listed-and-not-refused.md) | fixed |
 | sql | [DROP DATABASE ignored its name, and dropped the current database](bug-drop-database-ignored-its-name.md) | fixed |
@@ -568,6 +579,8 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A literal beside `ROLLUP` was text, and a function was not found](bug-two-queries-got-the-wrong-error.md) | fixed |
 | sql | [Two transactions shared a `txid_current()`](bug-two-transactions-shared-a-number.md) | fixed |
 | sql | [Valid names were refused, or said not to exist](bug-valid-names-were-not-found.md) | fixed |
+| sql | [`LATERAL (VALUES (net), (tax))` was refused](bug-values-could-not-begin-with-an-outer-column.md) | fixed |
+| sql | [Invoices were numbered 1, 1, 1](bug-volatile-calls-ran-out-of-turn.md) | fixed |
 | sql | [Some writes that PostgreSQL refuses were taken](bug-writes-that-postgres-refuses-were-taken.md) | fixed |
 | sessions | [A cursor gave rows that a later write had changed](bug-a-cursor-missed-a-later-write.md) | fixed |
 | sessions | [A deadlock was found where there was none](bug-a-deadlock-was-found-where-there-was-none.md) | fixed |
@@ -602,6 +615,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A table is redefined under its session's cursor](bug-a-table-is-redefined-under-a-cursor.md) | fixed |
 | sessions | [A wait for an advisory lock never ended after its node was replaced](bug-a-wait-for-an-advisory-lock-never-ended.md) | fixed |
 | sessions | [A write that lost its thread twice was refused for a change of owner](bug-a-write-that-lost-its-thread-blamed-a-move.md) | fixed |
+| sessions | [A wrong guess of the search path came back at every try](bug-a-wrong-guess-of-the-path-came-back.md) | fixed |
 | sessions | [An empty file passed `HEADER MATCH`, and a misspelt setting was accepted](bug-an-empty-file-and-a-misspelt-setting-passed.md) | fixed |
 | sessions | [An id from before a question was given again](bug-an-id-before-a-question-was-given-again.md) | fixed |
 | sessions | [An application's setting is NULL once it is undone](bug-an-undone-setting-was-null.md) | fixed |
@@ -677,6 +691,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [Definitions passed by the check of rights](bug-definitions-passed-by-the-check-of-rights.md) | fixed |
 | security | [DROP OWNED left a role its grant on the database](bug-drop-owned-left-the-grant.md) | fixed |
 | security | [DROP ROLE orphans objects, privileges and policies](bug-drop-role-orphaned-objects.md) | fixed |
+| security | [Each brought table had a timeout of its own](bug-each-brought-table-had-a-timeout-of-its-own.md) | fixed |
 | security | [Grants that 0.1.0 took began to fail](bug-grants-of-the-first-release-failed.md) | fixed |
 | security | [`import` bound names in `public` to the merchant's own objects](bug-import-gave-names-in-public-to-the-merchant.md) | fixed |
 | security | [`import` refreshed a materialized view past row security](bug-import-refreshed-a-view-past-row-security.md) | fixed |
@@ -711,6 +726,9 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [A merchant's own ledger had a file applied twice](bug-a-merchants-ledger-had-a-file-applied-twice.md) | fixed |
 | operations | [A node claimed a backup, and then refused it](bug-a-node-claimed-a-backup-and-then-refused-it.md) | fixed |
 | operations | [A remark in a Down half began an Up half](bug-a-remark-in-a-down-half-began-an-up-half.md) | fixed |
+| operations | [After a change of key, `ship` neither shipped nor exited](bug-a-shipper-never-learnt-a-new-key.md) | fixed |
+| operations | [A standby gave old answers with no error](bug-a-standby-answered-from-before-its-mark.md) | fixed |
+| operations | [A standby kept a retention that its primary had taken back](bug-a-standby-kept-a-retention-that-was-taken-back.md) | fixed |
 | operations | [An exported partitioned table was empty](bug-an-exported-partitioned-table-was-empty.md) | fixed |
 | operations | [The billing example reported "insufficient funds" for an invoice that was then paid](bug-billing-example-forgets-a-doubt.md) | fixed |
 | operations | [One damaged database stopped `query`, `migrate` and `backup` for every merchant](bug-damaged-database-stops-the-tools.md) | fixed |
@@ -731,6 +749,8 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [`migrate` refused a folder that 0.1.0 had applied](bug-migrate-refused-an-applied-folder.md) | fixed |
 | operations | [Narrow keys hid that a backup's target was its source's bucket](bug-narrow-keys-hid-that-a-backup-was-in-its-source.md) | fixed |
 | operations | [Nodes of 0.1.0 and later ones stopped each other](bug-nodes-of-two-builds-stopped-each-other.md) | fixed |
+| operations | [One damaged database stopped the whole standby](bug-one-damaged-database-stopped-the-standby.md) | fixed |
+| operations | [After a forced promotion the old primary took writes without end](bug-only-ship-fenced-the-old-primary.md) | fixed |
 | operations | [`migrate` and `query` did not wait for a cluster that was away when they started](bug-patience-began-after-the-first-login.md) | fixed |
 | operations | [`query` read another table than the statement meant in its database](bug-query-reads-another-table.md) | fixed |
 | operations | [After a forced promotion, consumers skipped commits or kept lost ones](bug-slots-went-on-after-a-forced-promotion.md) | fixed |
@@ -740,6 +760,8 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [The quickstart failed if it was followed in order](bug-the-quickstart-failed-in-order.md) | fixed |
 | operations | [`export` left out acknowledged commits or never ended, and `verify` refused a copy](bug-tools-mistake-a-running-cluster.md) | fixed |
 | operations | [Two copies of `migrate` ran a `CONCURRENTLY` file twice](bug-two-migrates-built-an-index-twice.md) | fixed |
+| operations | [Two standbys of one primary were both promoted](bug-two-standbys-both-took-writes.md) | fixed |
+| operations | [`upgrade --finish` raised the format of a backup](bug-upgrade-finish-changed-a-backup.md) | fixed |
 | operations | [After an upgrade, verify called a sound segment damaged](bug-verify-called-a-segment-damaged-after-an-upgrade.md) | fixed |
 | operations | [`verify` failed for history that nobody could read](bug-verify-missed-history-that-nobody-could-read.md) | fixed |
 | speed | [A busy role that fell into debt never got out, and drivers put it there](bug-a-busy-role-never-left-its-debt.md) | fixed |
@@ -762,6 +784,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | testing | [Two checks of rights had grown weaker](bug-two-checks-of-rights-had-grown-weaker.md) | fixed |
 | testing | [Two fixes hid two deliberate mistakes](bug-two-fixes-hid-two-mistakes.md) | fixed |
 | testing | [Two tests failed on the fixed build for mistakes of their own](bug-two-tests-misjudged-the-fixes.md) | fixed |
+| release | [A fleet query hung during an upgrade from format 14](bug-a-fleet-query-hung-during-an-upgrade.md) | fixed |
 | release | [Two releases had one version](bug-two-releases-had-one-version.md) | fixed |
 
 ## Checks and measurements
@@ -769,6 +792,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | Area | Entry | Status |
 |---|---|---|
 | committing | [An attack on the new core](attacking-the-core.md) | done |
+| committing | [Deadlocks without a cycle in a record of payments](deadlocks-without-a-cycle-in-a-record.md) | done |
 | failover | [Outages that single runs have shown](outages-that-runs-have-shown.md) | done |
 | failover | [A second reading of the quicker seals](second-reading-the-quicker-seals.md) | done |
 | failover | [Looking for the half-speed restart in the simulator](the-slow-restart-in-the-simulator.md) | done |
