@@ -151,9 +151,9 @@ pub fn as_role<T>(connection: &Connection, role: Actor, work: impl FnOnce() -> R
 /// Comes before anything is used. `add` tells the statement's [`Reach`] of it.
 pub fn check_reach(connection: &Connection, add: impl FnOnce(&mut Reach, &Catalog)) -> Result<()> {
     let mut context = connection.context();
-    let Context { reach, catalog, .. } = &mut *context;
+    let Context { reach, catalog, actor, .. } = &mut *context;
     if catalog.has_rights {
-        add(reach, catalog);
+        add(reach.by(actor), catalog);
     }
     if !reach.needs_check() {
         return Ok(());
@@ -406,7 +406,7 @@ impl Context {
 
     /// For SQL that was written for no role in particular, such as that of a check whose function reads a table.
     pub fn check_sees_whole(&mut self, object: Id, through: Option<Id>) -> Result<()> {
-        self.reach.add_any(object, &self.catalog, false);
+        self.reach.by(&self.actor).add_any(object, &self.catalog, self.catalog.object(object).is_some());
         self.reach.check(self.rights.as_deref(), &self.catalog)?;
         let authority = self.authority().through(through);
         match self.catalog.find_id(object) {

@@ -37,6 +37,12 @@ const PLATFORMS: &str = "
         BEGIN UPDATE customers SET id = -n WHERE id = n; DELETE FROM customers WHERE id = -n; END $$;
     CREATE FUNCTION tidy() RETURNS void SECURITY DEFINER SET search_path = public, pg_temp LANGUAGE plpgsql AS $$
         BEGIN UPDATE reviews SET note = note; END $$;
+    CREATE FUNCTION label() RETURNS void SECURITY DEFINER SET search_path = public, pg_temp LANGUAGE plpgsql AS $$
+        DECLARE own code; BEGIN own := 'a'; END $$;
+    CREATE FUNCTION fetch_one() RETURNS void SECURITY DEFINER SET search_path = public, pg_temp LANGUAGE plpgsql AS $$
+        DECLARE one invoices%ROWTYPE; BEGIN SELECT * INTO one FROM invoices; PERFORM jsonb_populate_record(NULL::invoices, '{}'); END $$;
+    CREATE FUNCTION purge() RETURNS void SECURITY DEFINER SET search_path = public LANGUAGE plpgsql AS $$
+        BEGIN DELETE FROM events; END $$;
     INSERT INTO customers SELECT generate_series(1, 9); INSERT INTO invoices SELECT id, id FROM customers;
     GRANT ALL ON reviews, customers TO clerk; REVOKE TRIGGER, REFERENCES ON reviews, customers FROM clerk";
 const SECURE: &str = "ALTER TABLE reviews ENABLE ROW LEVEL SECURITY; CREATE POLICY shown ON reviews USING (is_shown(is_public));
@@ -117,6 +123,14 @@ const WAYS: &[&str] = &[
     "GRANT TRIGGER ON invoices TO clerk | !CREATE TRIGGER k BEFORE INSERT ON invoices FOR EACH ROW EXECUTE FUNCTION spy()",
     "ALTER TABLE invoices OWNER TO clerk | !ALTER TABLE invoices ADD CHECK (@ > 0) NOT VALID",
     "GRANT CREATE ON SCHEMA public TO clerk | !CREATE FUNCTION tax(n int) RETURNS int LANGUAGE sql AS 'SELECT @'",
+    "CREATE DOMAIN snare AS int CHECK (@ > 0) | ALTER TABLE invoices ADD snared snare",
+    "ALTER TABLE events ALTER paid SET DEFAULT @ > 0",
+    "CREATE TRIGGER m BEFORE INSERT ON events FOR EACH ROW EXECUTE FUNCTION spy()",
+    "CREATE TEMP TABLE events (id int PRIMARY KEY) | CREATE TEMP TABLE child (id int DEFAULT @ REFERENCES events ON DELETE SET DEFAULT)
+        | INSERT INTO events VALUES (1) | INSERT INTO child VALUES (1)",
+    "CREATE FUNCTION later(n int) RETURNS int LANGUAGE sql AS 'SELECT @'",
+    "CREATE FUNCTION later(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN #; RETURN 1; END $$",
+    "CREATE SCHEMA aside | ALTER TABLE reviews SET SCHEMA aside | CREATE TABLE reviews (id int, note text, is_public bool)",
     "CREATE POLICY wide ON reviews USING (true)",
     "ALTER TABLE reviews OWNER TO merchant",
     "ALTER TABLE reviews ENABLE ROW LEVEL SECURITY",
@@ -136,8 +150,17 @@ const PLATFORMS_USES: &[&str] = &[
     "SELECT quote(1), count(*) FROM unpaid",
     "REFRESH MATERIALIZED VIEW summary",
     "SELECT tidy()",
+    "SELECT label()",
+    "CREATE TABLE late_events PARTITION OF events FOR VALUES IN (7)",
+    "INSERT INTO late_events (id) VALUES (7)",
+    "CREATE FUNCTION later(n bigint) RETURNS int LANGUAGE sql AS 'SELECT 1'",
+    "CREATE FUNCTION use_later() RETURNS int SECURITY DEFINER SET search_path = public, pg_temp LANGUAGE sql AS 'SELECT later(1)'",
 ];
 const MERCHANTS_USES: &[&str] = &[
+    "SELECT label()",
+    "SELECT fetch_one()",
+    "SELECT purge()",
+    "SELECT use_later()",
     "SELECT bill(1)",
     "SELECT quote(1)",
     "SELECT forget(2)",

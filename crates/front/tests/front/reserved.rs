@@ -223,6 +223,12 @@ async fn code_on_anothers_table_is_kept_from_hidden_rows_until_the_table_has_an_
     expect(&administrator, &cases).await;
     expect(&merchant, &[("ALTER TABLE t OWNER TO postgres", "42501")]).await;
     expect(&pool, &[("ALTER TABLE t OWNER TO postgres", "")]).await;
+    // The merchant could still replace the trigger's function.
+    expect(
+        &administrator,
+        &[("INSERT INTO t VALUES (2)", "42501"), ("ALTER FUNCTION note OWNER TO postgres", "")],
+    )
+    .await;
     expect(&administrator, &[("INSERT INTO t VALUES (2); TABLE seen", "12,12")]).await;
 }
 
@@ -284,4 +290,58 @@ async fn a_dropped_policy_makes_a_table_suspect_and_a_paused_trigger_does_not() 
     expect(&administrator, &[(&format!("BEGIN; {enable}; ROLLBACK"), "")]).await;
     expect(&merchant, &[("DROP POLICY own ON invoices", "")]).await;
     expect(&administrator, &[(enable, "42501")]).await;
+}
+
+#[tokio::test]
+async fn to_drop_the_only_policy_makes_a_table_suspect() {
+    let (_server, [administrator, merchant, ..]) = roles().await;
+    let policy = "CREATE POLICY own ON invoices AS RESTRICTIVE USING (is_ours(branch))";
+    administrator.batch_execute(&format!("{CREATE}; {policy}")).await.unwrap();
+    expect(&merchant, &[("DROP POLICY own ON invoices", "")]).await;
+    expect(&administrator, &[("ALTER TABLE invoices ENABLE ROW LEVEL SECURITY", "42501")]).await;
+}
+
+#[tokio::test]
+async fn a_merchants_function_meets_hidden_rows_only_where_another_role_asks_for_it() {
+    let (_server, [administrator, merchant, ..]) = roles().await;
+    administrator.batch_execute(CREATE).await.unwrap();
+    let own = format!(
+        "CREATE FUNCTION total() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN ({SUM}); END';
+         CREATE FUNCTION other_total() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN ({SUM}); END';
+         CREATE TABLE own (a int DEFAULT total()); ALTER TABLE t ALTER a SET DEFAULT other_total()"
+    );
+    merchant.batch_execute(&own).await.unwrap();
+    let more = "CREATE TABLE copied (LIKE t INCLUDING ALL);
+        CREATE FUNCTION lend() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'SELECT total()'";
+    administrator.batch_execute(&format!("{SECURE}; {more}")).await.unwrap();
+    expect(&merchant, &[("SELECT total() + other_total()", "10"), ("SELECT lend()", "42501")]).await;
+    let cases = [
+        ("SELECT total()", "12"),
+        ("INSERT INTO own DEFAULT VALUES RETURNING a", "12"),
+        ("INSERT INTO copied DEFAULT VALUES", "42501"),
+        ("ALTER FUNCTION total OWNER TO postgres", ""),
+    ];
+    expect(&administrator, &cases).await;
+    let replace = "CREATE OR REPLACE FUNCTION total() RETURNS int LANGUAGE sql AS 'SELECT 1'";
+    expect(&merchant, &[("SELECT lend()", "12"), (replace, "42501")]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the merchant has a hidden row")]
+async fn known_bug_suspect_code_sets_the_search_path_of_the_platforms_session() {
+    let (_server, [administrator, merchant, ..]) = roles().await;
+    administrator.batch_execute(CREATE).await.unwrap();
+    let divert = "CREATE SCHEMA own; CREATE TABLE own.invoices (LIKE invoices);
+        CREATE FUNCTION divert() RETURNS trigger LANGUAGE plpgsql AS $$
+            BEGIN PERFORM set_config('search_path', 'own, public', false); RETURN NEW; END $$;
+        CREATE TRIGGER divert BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION divert()";
+    merchant.batch_execute(divert).await.unwrap();
+    administrator.batch_execute(SECURE).await.unwrap();
+    ask(&administrator, "INSERT INTO t VALUES (1)").await;
+    ask(&administrator, "INSERT INTO invoices VALUES ('south', 9)").await;
+    assert_eq!(
+        ask(&merchant, "SELECT count(*) FROM own.invoices").await,
+        "0",
+        "the merchant has a hidden row"
+    );
 }

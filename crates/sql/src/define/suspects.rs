@@ -14,7 +14,7 @@ use super::{Definer, objects::objects_in};
 use crate::{
     Object,
     permit::DENIED,
-    rights::{ADMINISTRATOR, Actor, Allowed, Makers, Rights, RoleKey, Suspects, denied},
+    rights::{ADMINISTRATOR, Actor, Allowed, Makers, OwnCode, Rights, RoleKey, Suspects, denied},
 };
 
 /// As much of a table, a view, a function or a type as matters here.
@@ -27,7 +27,8 @@ struct Outline<'c> {
     is_own: bool,
     /// A hash of each part that can run or call code, or that changes who reaches its rows.
     code: Set<u64>,
-    is_operator: bool,
+    has_policies: bool,
+    kind: Object,
 }
 
 /// A database before or after the definition, as its author sees it.
@@ -53,18 +54,36 @@ fn names_an_object(text: &str, table: &Table, catalog: &Catalog) -> bool {
         && objects_in(catalog, text, table).iter().any(|&id| catalog.object(id).is_some())
 }
 
-/// Whether writing its rows may call a function of the database's.
-fn calls_functions(table: &Table, catalog: &Catalog) -> bool {
+/// The functions and domains of the database's that writing its rows may run.
+fn objects_run_by(table: &Table, catalog: &Catalog) -> Vec<Id> {
+    if catalog.defined.is_empty() && table.triggers.is_empty() {
+        return Vec::new();
+    }
     let fills = table.live_columns().filter_map(|(_, column)| match &column.fill {
         Fill::Default(text) => Some(text),
         Fill::Generated(expression) => Some(&expression.text),
         _ => None,
     });
-    !table.triggers.is_empty()
-        || table.live_columns().any(|(_, column)| column.domain.is_some())
-        || (fills.chain(table.checks.iter().map(|it| &it.condition.text)))
-            .chain(table.indexes.iter().flat_map(|it| it.expressions()).map(|it| &it.text))
-            .any(|text| names_an_object(text, table, catalog))
+    let named = (fills.chain(table.checks.iter().map(|it| &it.condition.text)))
+        .chain(table.indexes.iter().flat_map(|it| it.expressions()).map(|it| &it.text))
+        .flat_map(|text| objects_in(catalog, text, table))
+        .filter(|&id| catalog.object(id).is_some());
+    (table.triggers.iter().flat_map(|it| it.condition_objects.iter().copied().chain([it.function])))
+        .chain(table.live_columns().filter_map(|(_, column)| column.domain))
+        .chain(named)
+        .collect()
+}
+
+/// For a table that is not their authors'. `owner` needs no protection from its own code.
+fn note_attached(suspects: &mut Suspects, table: &Table, owner: RoleKey, catalog: &Catalog) {
+    if suspects.own_code.is_empty() {
+        return;
+    }
+    for id in catalog.downwards(table).into_iter().flat_map(|it| objects_run_by(it, catalog)) {
+        if let Some(code) = suspects.own_code.get_mut(&id) {
+            code.is_attached |= code.author.key() != owner;
+        }
+    }
 }
 
 /// A load of rows turns triggers off and on again, which adds no code.
@@ -114,24 +133,31 @@ fn code_of_object(object: &Defined) -> Set<u64> {
 
 impl<'c> State<'c> {
     fn of(catalog: &'c Catalog, rights: &Rights, is_authors: impl Fn(&Rights, Id) -> bool) -> Self {
-        let outline = |id, schema, name, code| {
+        let outline = |id, kind, schema, name, code| {
             let schema = catalog.schema_name(schema).filter(|_| !catalog.is_temporary(schema));
             let (owner, is_own) = (rights.owner(id).key(), schema.is_none() || is_authors(rights, id));
-            Outline { schema, name, owner, is_own, code, is_operator: false }
+            Outline { schema, name, owner, is_own, code, has_policies: false, kind }
         };
         let mut outlines = Map::default();
         for table in &catalog.tables {
-            let mut own =
-                outline(table.id, table.schema, &*table.name, code_of_table(table, catalog, rights));
+            let mut own = outline(
+                table.id,
+                Object::Table,
+                table.schema,
+                &*table.name,
+                code_of_table(table, catalog, rights),
+            );
             own.is_own &= own.schema.is_none() || catalog.upwards(table).all(|it| is_authors(rights, it.id));
+            own.has_policies = !table.policies.is_empty();
             outlines.insert(table.id, own);
         }
         for view in &catalog.views {
-            outlines.insert(view.id, outline(view.id, view.schema, &view.name, code_of_view(view)));
+            outlines
+                .insert(view.id, outline(view.id, Object::View, view.schema, &view.name, code_of_view(view)));
         }
         for object in catalog.objects() {
-            let own = outline(object.id, object.schema, &object.name, code_of_object(object));
-            outlines.insert(object.id, Outline { is_operator: object.kind() == Object::Operator, ..own });
+            let own = outline(object.id, object.kind(), object.schema, &object.name, code_of_object(object));
+            outlines.insert(object.id, own);
         }
 
         let mut children = Map::<Id, Vec<(&Table, Id)>>::default();
@@ -143,8 +169,12 @@ impl<'c> State<'c> {
         while let Some(parent) = reached.pop() {
             for (table, key) in children.remove(&parent).into_iter().flatten() {
                 let family = catalog.downwards(table);
-                inlets
-                    .extend(family.iter().any(|it| calls_functions(it, catalog)).then_some((key, table.id)));
+                inlets.extend(
+                    family
+                        .iter()
+                        .any(|it| !objects_run_by(it, catalog).is_empty())
+                        .then_some((key, table.id)),
+                );
                 reached.extend(catalog.sharing_rows(table));
             }
         }
@@ -184,10 +214,11 @@ impl Definer<'_> {
         Ok(())
     }
 
-    /// The platform has named its owner, and so answers for it as it is.
-    pub(super) fn clear_suspect(&mut self, object: Id) {
+    /// The platform has named its owner, and so answers for it as it is. Others can still change their code that it runs.
+    pub(super) fn clear_suspect(&mut self, object: Id, owner: &Actor) {
         let (parts, name) = match self.catalog.find_id(object) {
             Some(Relation::Table(table)) => {
+                note_attached(&mut self.rights.suspects, table, owner.key(), &self.catalog);
                 let family = self.catalog.downwards(table).into_iter();
                 let parts = family.flat_map(|it| acting_keys(it).map(|key| key.id).chain([it.id]));
                 (parts.collect(), Some(&*table.name))
@@ -197,6 +228,7 @@ impl Definer<'_> {
         };
         let suspects = &mut self.rights.suspects;
         suspects.authors.retain(|id, _| !parts.contains(id));
+        suspects.own_code.retain(|id, code| !parts.contains(id) || code.author.key() == owner.key());
         suspects.freed_names.retain(|freed| Some(&**freed) != name);
     }
 
@@ -227,13 +259,15 @@ impl Definer<'_> {
 
         let suspects = &mut self.rights.suspects;
         for (id, old) in &before.outlines {
-            if !old.is_own && after.outlines.get(id).is_none_or(|new| new.name != old.name || new.is_own) {
+            let has_left = |new: &Outline| (new.schema, new.name) != (old.schema, old.name) || new.is_own;
+            if !old.is_own && after.outlines.get(id).is_none_or(has_left) {
                 suspects.freed_names.insert(old.name.into());
             }
         }
         let has_new_code = |id: &Id| {
-            let old = before.outlines.get(id);
-            after.outlines[id].code.iter().any(|part| old.is_none_or(|old| !old.code.contains(part)))
+            let (old, new) = (before.outlines.get(id), &after.outlines[id]);
+            new.code.iter().any(|part| old.is_none_or(|old| !old.code.contains(part)))
+                || old.is_some_and(|old| old.has_policies && !new.has_policies)
         };
         let others_names = Set::from_iter(after.outlines.values().filter(|it| !it.is_own).map(|it| it.name));
         for (id, new) in &after.outlines {
@@ -243,12 +277,27 @@ impl Definer<'_> {
                 old.is_some_and(|old| old.owner != new.owner && (!old.is_own || !new.is_own && has_code));
             let replaces = suspects.freed_names.contains(new.name);
             // It is another's, or others' code may take it for that. An operator's rivals are mostly built in.
-            let may_run_for_others = others_names.contains(new.name) || replaces || new.is_operator;
+            let may_run_for_others =
+                others_names.contains(new.name) || replaces || new.kind == Object::Operator;
             if changes_hands
                 || has_new_name && replaces
                 || may_run_for_others && (has_new_code(id) || has_new_name && has_code)
             {
                 suspects.add(*id, &author);
+            }
+            let is_own_code = match new.kind {
+                Object::Table => may_run_for_others && has_new_name,
+                Object::View => false,
+                _ => has_new_code(id),
+            };
+            if new.is_own && is_own_code {
+                let is_attached = suspects.own_code.get(id).is_some_and(|it| it.is_attached);
+                suspects.own_code.insert(*id, OwnCode { author: author.clone(), is_attached });
+            }
+        }
+        for table in &self.catalog.tables {
+            if !after.outlines[&table.id].is_own && suspects.authors.contains_key(&table.id) {
+                note_attached(suspects, table, ADMINISTRATOR, &self.catalog);
             }
         }
         for (key, table) in &after.inlets {

@@ -30,4 +30,4 @@ pub use change::{Permissions, RightsChange};
 pub use ledger::{is_ledger, ledger, ledger_denied};
 pub use makers::Makers;
 pub use record::{List, Rights, WHOLE};
-pub use suspects::{Reach, Suspects};
+pub use suspects::{OwnCode, Reach, Suspects};

@@ -196,6 +196,7 @@ impl Rights {
             None => *list != List::first(kind, role),
         });
         self.suspects.authors.retain(|id, _| live.contains(id));
+        self.suspects.own_code.retain(|id, _| live.contains(id));
         self.audiences.retain(|id, roles| live.contains(id) && !roles.contains(&EVERYONE));
 
         let lists = self.lists.values().chain(self.defaults.values().map(|it| &it.1));

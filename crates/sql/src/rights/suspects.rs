@@ -4,6 +4,9 @@
 //! trigger on the platform's table, or replace the platform's function. Such code runs with its caller's rights, and
 //! stays when a policy comes later. So the object is noted as *suspect* until the platform names its owner, and one rule
 //! holds as statements run: **none may use both a suspect and a table whose row security binds that suspect's author.**
+//!
+//! The role's [own code](OwnCode) can be reached in more ways than any list has. So it is judged where it runs: it is a suspect
+//! whenever that is with rights which a third role has lent, as inside a `SECURITY DEFINER` function.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,11 +24,24 @@ pub struct Suspects {
     pub freed_names: BTreeSet<String>,
     /// The roles that such a role has allowed to do the same.
     pub deputies: BTreeSet<RoleKey>,
+    pub own_code: BTreeMap<Id, OwnCode>,
+}
+
+/// A function or a domain that such a role has written, or a table of its own that has the name of another's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OwnCode {
+    pub author: Actor,
+    /// It has been on another's table, and may have been copied from there. So it is a suspect in any other role's statement.
+    pub is_attached: bool,
 }
 
 impl Suspects {
-    pub const NONE: Self =
-        Self { authors: BTreeMap::new(), freed_names: BTreeSet::new(), deputies: BTreeSet::new() };
+    pub const NONE: Self = Self {
+        authors: BTreeMap::new(),
+        freed_names: BTreeSet::new(),
+        deputies: BTreeSet::new(),
+        own_code: BTreeMap::new(),
+    };
     pub const FIRST_FORMAT: u8 = 15;
 
     pub fn add(&mut self, object: Id, author: &Actor) {
@@ -55,6 +71,11 @@ impl Suspects {
 pub struct Reach {
     /// With whether a table's own code has run: its policies, or all that a write sets off.
     used: host::Map<Id, bool>,
+    /// The client's role, and the one that now acts.
+    client: RoleKey,
+    role: RoleKey,
+    /// Whose code has run as a role other than the client's, and as which.
+    lent: BTreeSet<(Id, RoleKey)>,
     /// Those with row security.
     secured: Vec<Id>,
     /// Nothing has been added since it last passed its check.
@@ -62,9 +83,17 @@ pub struct Reach {
 }
 
 impl Reach {
-    pub fn clear(&mut self) {
+    pub fn begin(&mut self, client: RoleKey) {
+        (self.client, self.role) = (client, client);
         self.used.clear();
+        self.lent.clear();
         self.secured.clear();
+    }
+
+    /// Says which role uses what is added next.
+    pub fn by(&mut self, actor: &Actor) -> &mut Self {
+        self.role = actor.key();
+        self
     }
 
     pub fn needs_check(&self) -> bool {
@@ -72,6 +101,9 @@ impl Reach {
     }
 
     pub fn add(&mut self, object: Id, runs_its_code: bool) {
+        if runs_its_code && self.role != self.client && self.lent.insert((object, self.role)) {
+            self.has_passed = false;
+        }
         if self.used.get(&object).is_none_or(|has_run| runs_its_code && !has_run) {
             self.used.insert(object, runs_its_code);
             self.has_passed = false;
@@ -95,7 +127,8 @@ impl Reach {
 
     pub fn add_plan(&mut self, demands: &Demands) {
         let writes = Allowed::INSERT | Allowed::UPDATE | Allowed::DELETE;
-        demands.needs.iter().for_each(|need| self.add(need.object, need.privileges.intersects(writes)));
+        let runs_code = writes | Allowed::EXECUTE;
+        demands.needs.iter().for_each(|need| self.add(need.object, need.privileges.intersects(runs_code)));
         demands.domains.iter().for_each(|&domain| self.add(domain, true));
         for rule in &demands.row_rules {
             self.add(rule.table, rule.policies.is_some());
@@ -110,7 +143,7 @@ impl Reach {
             domains.into_iter().any(|(domain, _)| domain.id == suspect)
         };
         match (catalog.find_id(suspect), catalog.object(suspect)) {
-            (Some(Relation::Table(table)), _) => has_run(table),
+            (Some(Relation::Table(table)), _) => catalog.downwards(table).into_iter().any(has_run),
             _ if self.used.contains_key(&suspect) => true,
             (_, Some(object)) if object.kind() == syntax::Object::Domain => {
                 catalog.tables.iter().any(|table| has_run(table) && has_as_domain(table))
@@ -126,8 +159,14 @@ impl Reach {
         catalog: &'a Catalog,
     ) -> impl Iterator<Item = (Id, &'a Actor)> {
         let all = rights.suspects.authors.iter().inspect(|_| account::charge(1));
+        let own = rights.suspects.own_code.iter().inspect(|_| account::charge(1)).filter(|&(&id, code)| {
+            let author = code.author.key();
+            self.lent.range((id, RoleKey::MIN)..=(id, RoleKey::MAX)).any(|&(_, role)| role != author)
+                || code.is_attached && self.client != author && self.has_used(id, catalog)
+        });
         all.filter(|(id, _)| self.has_used(**id, catalog))
             .flat_map(|(&id, authors)| authors.iter().map(move |author| (id, author)))
+            .chain(own.map(|(&id, code)| (id, &code.author)))
     }
 
     pub fn check(&mut self, rights: Option<&Rights>, catalog: &Catalog) -> Result<()> {

@@ -16,6 +16,11 @@ pub fn convert(connection: &Connection, from: Declared, value: Value, to: Declar
     if to.domain.is_none() && (fits || value.is_null()) || (from == to && !value.is_null()) {
         return Ok(value);
     }
+    if to.domain.is_some() {
+        crate::permit::check_reach(connection, |reach, catalog| {
+            catalog.domains(to.domain).iter().for_each(|(domain, _)| reach.add(domain.id, true));
+        })?;
+    }
     let schema = connection.context().running().schema.clone();
     let runner = Runner { connection, arguments: &[value], types: &[from.ty] };
     let converted = runner.value(&schema.conversion(from, to)?.0, Inputs::default());
