@@ -16,6 +16,8 @@ Nor can the older notes go. A default that calls the platform's own helper, or a
 
 Besides, a suspect table's partitions count as it does, a name is freed when its schema changes, the loss of the last policy is a change, and PL/pgSQL's conversions report their domains.
 
+The first fix also refused too much. The administrator can again add a policy to a table that a merchant has secured and so owns, and a merchant's statement that borrows no rights may use the tables that it has made suspect.
+
 ## Tests
 
 `crates/front/tests/front/hidden_rows.rs` has the new ways and uses. `reserved.rs` has the last policy, `LIKE`, and what must still work.
@@ -29,5 +31,6 @@ Besides, a suspect table's partitions count as it does, a name is freed when its
 
 - Suspect code can set `search_path` for the platform's session, whose later writes then land in the merchant's table: `known_bug_suspect_code_sets_the_search_path_of_the_platforms_session`.
 - Outside a definer, the platform's own statement can still reach an overload that came first, as in PostgreSQL. `LIKE` copies a default that calls only the platform's functions, with no note.
+- The administrator's statement that writes a table which a merchant has secured, and reads one that hides rows from that merchant, gets 42501 until the first has been given an owner.
 - Nothing is noted before format 15, and until then `OWNER TO postgres` does not settle whose rights a cascade has.
 - A merchant that owns its restored ledger can block the take-over, and then drop the ledger.

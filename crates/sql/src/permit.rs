@@ -13,8 +13,8 @@ use crate::{
     locks::Mode,
     plan::{Plan, Work},
     rights::{
-        Actor, Allowed, Authority, Demands, Kind, Makers, Need, Reach, Rights, RowRule, WHOLE, denied,
-        ledger, ledger_denied,
+        Actor, Allowed, Authority, Demands, Kind, Makers, Need, Reach, Rights, RowRule, Suspects, WHOLE,
+        denied, ledger, ledger_denied,
     },
     sqlite::{Connection, context::Context, failure, layout::CATALOG},
 };
@@ -223,9 +223,13 @@ pub fn check(connection: &Connection, demands: &Demands, writes: bool) -> Result
                 "A foreign key's action runs as the owner of table {}, which has none on record, so which rows it may use is not known.",
                 context.catalog.table(acting).name
             );
-            return Err(denied(&context.catalog, DENIED, table.id)
-                .with_detail(detail)
-                .with_hint("Have the administrator name that table's owner with ALTER TABLE ... OWNER TO."));
+            let hint = match pages::active_format() < Suspects::FIRST_FORMAT {
+                true => {
+                    "Have the administrator name that table's owner with ALTER TABLE ... OWNER TO. Until the upgrade is finished, that must be a role other than postgres."
+                }
+                false => "Have the administrator name that table's owner with ALTER TABLE ... OWNER TO.",
+            };
+            return Err(denied(&context.catalog, DENIED, table.id).with_detail(detail).with_hint(hint));
         }
     }
     let is_bound = |rule: &&RowRule| rule.policies.is_some() || context.may_not_borrow_past(rule.table);

@@ -345,3 +345,23 @@ async fn known_bug_suspect_code_sets_the_search_path_of_the_platforms_session() 
         "the merchant has a hidden row"
     );
 }
+
+#[tokio::test]
+async fn a_table_that_a_merchant_has_secured_takes_its_writes_and_the_platforms_policies() {
+    let (_server, [administrator, merchant, ..]) = roles().await;
+    administrator.batch_execute(CREATE).await.unwrap();
+    merchant
+        .batch_execute("ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON t USING (a > 0)")
+        .await
+        .unwrap();
+    let copy = "INSERT INTO t SELECT sum(cents) FROM invoices RETURNING a";
+    let cases = [
+        ("CREATE POLICY small ON t AS RESTRICTIVE USING (a < 100)", ""),
+        ("ALTER TABLE t ENABLE ROW LEVEL SECURITY", "42501"),
+        (SECURE, ""),
+        (copy, "42501"),
+    ];
+    expect(&administrator, &cases).await;
+    expect(&merchant, &[(copy, "5")]).await;
+    expect(&administrator, &[("ALTER TABLE t OWNER TO merchant", ""), (copy, "12")]).await;
+}

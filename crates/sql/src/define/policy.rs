@@ -64,7 +64,7 @@ impl Definer<'_> {
         at: usize,
         PolicyParts { roles, using, check }: &PolicyParts,
     ) -> Result<()> {
-        self.check_may_secure(table)?;
+        self.check_may_add_policy(table)?;
         let policy = &self.catalog.table(table).policies[at];
         let (id, verb) = (policy.id, policy.verb);
         if check.is_some() && matches!(verb, Some(Verb::Select | Verb::Delete)) {

@@ -202,11 +202,22 @@ impl Definer<'_> {
         self.hidden_author.clone().or_else(|| is_free.then(|| self.actor.clone()))
     }
 
-    /// Comes before a table gets row security or a policy, which another role's code on that table could get round.
+    /// Comes before a table gets row security, which another role's code on that table could get round.
     pub(super) fn check_may_secure(&self, table: Id) -> Result<()> {
+        self.check_has_no_author(table, |author| author != self.actor.key())
+    }
+
+    /// The same for a policy. None binds a role that has enabled row security itself, and so owns the table.
+    pub(super) fn check_may_add_policy(&self, table: Id) -> Result<()> {
+        let own = self.catalog.table(table);
+        let free = (own.has_row_security && !own.forces_row_security).then(|| self.rights.owner(table).key());
+        self.check_has_no_author(table, |author| author != self.actor.key() && Some(author) != free)
+    }
+
+    fn check_has_no_author(&self, table: Id, counts: impl Fn(RoleKey) -> bool) -> Result<()> {
         for id in self.catalog.sharing_rows(self.catalog.table(table)) {
             let mut authors = self.rights.suspects.authors.get(&id).into_iter().flatten();
-            if let Some(author) = authors.find(|it| it.key() != self.actor.key()) {
+            if let Some(author) = authors.find(|it| counts(it.key())) {
                 let denial = denied(&self.catalog, DENIED, table);
                 return Err(Suspects::explain(denial, &self.catalog, id, author));
             }

@@ -14,7 +14,7 @@ use catalog::{Catalog, Id, Relation, Table};
 use serde::{Deserialize, Serialize};
 use values::{Result, SqlError};
 
-use super::{Actor, Allowed, Authority, Demands, Rights, RoleKey, authority::described, denied};
+use super::{Actor, Allowed, Authority, Demands, EVERYONE, Rights, RoleKey, authority::described, denied};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Suspects {
@@ -133,6 +133,10 @@ impl Reach {
         for rule in &demands.row_rules {
             self.add(rule.table, rule.policies.is_some());
             self.add_secured(rule.table);
+            // Its policies run as the view's owner, whoever that is.
+            if rule.through.is_some() && rule.policies.is_some() && self.lent.insert((rule.table, EVERYONE)) {
+                self.has_passed = false;
+            }
         }
     }
 
@@ -180,11 +184,19 @@ impl Reach {
     /// The same, as if it had used these tables with row security.
     pub fn check_against(&self, secured: &[Id], rights: &Rights, catalog: &Catalog) -> Result<()> {
         for (suspect, actor) in self.suspects(rights, catalog) {
-            let is_closed = |id: &&Id| match catalog.find_id(**id) {
+            let is_closed = |id: Id| match catalog.find_id(id) {
                 Some(Relation::Table(table)) => Authority { actor, rights }.is_kept_from(table),
                 _ => false,
             };
-            if let Some(&table) = secured.iter().find(is_closed) {
+            // A table's code gains nothing while it runs as its author, unless that table has the hidden rows.
+            if self.client == actor.key()
+                && self.lent.is_empty()
+                && let Some(Relation::Table(table)) = catalog.find_id(suspect)
+                && !catalog.sharing_rows(table).into_iter().any(is_closed)
+            {
+                continue;
+            }
+            if let Some(&table) = secured.iter().find(|&&id| is_closed(id)) {
                 let denial = denied(catalog, crate::permit::DENIED, table);
                 return Err(Suspects::explain(denial, catalog, suspect, actor));
             }
