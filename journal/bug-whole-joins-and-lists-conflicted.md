@@ -10,7 +10,7 @@ Brought rows and lists cannot be [revised](revising-answers.md), since the sessi
 
 - A conflict tells the next run of every database that was still to come, and not only of those that were reached. Its first snapshot holds them all. One that does not exist is left out.
 - Each join sends its own statements, so one run may see little of what follows. After two conflicts the session scans the rest of the transaction for names: `front/src/session/expecting.rs`.
-- Reads that go with COMMIT run on that snapshot, if it has their databases. They used to be run again at a later moment, with all before them.
+- Reads that go with COMMIT run on that snapshot, if it has their databases and they [call no code that may write](bug-new-ids-left-old-ones-behind.md). They used to be run again at a later moment, with all before them.
 - If the last run had listed databases, the next makes that list with its first snapshot. Any move throws it away.
 
 ## One that writes holds what it brings

@@ -364,6 +364,7 @@ impl<B: Backend> Session<'_, B> {
     /// Fills the gaps with the answers. A statement's error takes the session back and is returned
     /// as the outer one; an error after the last answer belongs to the commit, and is the inner one.
     pub(super) fn fill_gaps(&mut self, mut outcome: Outcome) -> Result<Option<SqlError>> {
+        self.revise_draws();
         let Some(first) = self.pending.gaps.first().map(|gap| gap.at) else {
             self.revise();
             self.hear_commit(outcome.answers, outcome.effects, outcome.error.as_ref());

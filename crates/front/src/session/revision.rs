@@ -174,6 +174,13 @@ impl<B: Backend> Session<'_, B> {
         }
     }
 
+    /// Before it hears what any later statement has drawn.
+    pub(super) fn revise_draws(&mut self) {
+        if let Some(revisions) = self.checkpoint.as_ref().and_then(|it| it.revisions.as_ref()) {
+            revisions.unheard.correct(&mut self.drew);
+        }
+    }
+
     /// The replies are about to leave.
     pub(super) fn end_revisions(&mut self) {
         self.revise();
@@ -187,9 +194,7 @@ impl<B: Backend> Session<'_, B> {
         if answers.is_empty() {
             return;
         }
-        let unheard = revisions.unheard.clone();
         let (mut drafts, old) = (std::mem::take(&mut revisions.drafts), self.replies.split_off(0));
-        unheard.correct(&mut self.drew);
         let kept = (std::mem::take(&mut self.drew), self.block.analyzing_since);
         let (mut copied, mut cursors) = (0, BTreeMap::new());
         for Draft { query, bytes, saying } in &mut drafts {

@@ -698,11 +698,16 @@ impl Interactive {
         {
             return Outcome::failed(error);
         }
-        let is_pinned = |routed: &Routed| self.is_pinned(&ShardId(routed.database.clone()));
+        // Stored code that writes must run with the commit, and a step would not hear what the others have drawn.
+        let reads_pin = |Routed { database, statement, .. }: &Routed| {
+            self.is_pinned(&ShardId(database.clone()))
+                && !statement.may_come_to_write()
+                && !statement.asks_what_was_drawn()
+        };
         let later = Vec::from_iter(statements.iter().map(|routed| ShardId(routed.database.clone())));
         match write {
             // All its answers are true of one moment, so it commits there.
-            None if !self.has_written() && (self.listing.is_some() || statements.iter().all(is_pinned)) => {
+            None if !self.has_written() && (self.listing.is_some() || statements.iter().all(reads_pin)) => {
                 let ran = self.run(statements, false, cancel).await;
                 if ran.error.is_some() || !self.has_written() {
                     return ran;

@@ -360,6 +360,78 @@ fn all_that_rests_on_an_id_follows_when_commit_draws_it_afresh() {
 }
 
 #[test]
+fn a_reading_of_a_sequence_follows_an_id_that_is_drawn_afresh() {
+    let read = "INSERT INTO noise SELECT last_value FROM entries_id_seq RETURNING n";
+    for between in ["", "SELECT pg_advisory_xact_lock(2);"] {
+        on_three_nodes(async |cluster| {
+            let (mut client, _) = open_books(cluster).await;
+            let steps = format!("{}; {} RETURNING id; {between} {read}", change(0, "own"), enter(0, "own"));
+            assert_eq!(
+                overtaken(cluster, &mut client, &steps, "TABLE noise").await,
+                Ok(vec!["3".to_owned(); 3])
+            );
+        });
+    }
+}
+
+#[test]
+fn currval_keeps_a_value_that_a_restarted_sequence_has_repeated() {
+    let again = "TRUNCATE entries RESTART IDENTITY; INSERT INTO entries DEFAULT VALUES RETURNING id";
+    for (early, late) in [(again, "SELECT"), ("SELECT", again)] {
+        on_three_nodes(async |cluster| {
+            let (mut client, _) = open_books(cluster).await;
+            let steps = format!("{}; {}; {early}", change(0, "own"), enter(0, "own"));
+            assert_eq!(overtaken(cluster, &mut client, &steps, late).await, Ok(vec!["1".to_owned()]));
+            assert_eq!(client.say("SELECT currval('entries_id_seq')").await, "1");
+        });
+    }
+}
+
+#[test]
+fn stored_code_that_is_sent_with_commit_runs_with_it() {
+    let pay = function(
+        "pay()",
+        "int",
+        "UPDATE balance SET cents = cents + 1; INSERT INTO entries DEFAULT VALUES; RETURN (SELECT cents FROM balance)",
+    );
+    on_three_nodes(async |cluster| {
+        let (mut client, mut other) = open_books(cluster).await;
+        let note = function("note(id bigint)", "void", "INSERT INTO noise VALUES (id)");
+        assert_eq!(client.say(&format!("{pay}; {note}")).await, "");
+        assert_eq!(client.say("SELECT pay()").await, "101");
+        assert_eq!(client.say("BEGIN; TABLE plans").await, "");
+        assert_eq!(other.say("SELECT pay()").await, "102");
+        assert_eq!(client.say("SELECT pay(); SELECT note(currval('entries_id_seq')); COMMIT").await, "");
+        assert_eq!(client.say("TABLE noise").await, "3");
+    });
+}
+
+/// A run that follows a `setval` is given the first run's values, though it has taken its locks anew.
+#[test]
+#[should_panic(expected = "account 0")]
+fn known_bug_a_transaction_that_runs_again_after_a_setval_keeps_an_earlier_id() {
+    on_three_nodes(async |cluster| {
+        let (mut client, mut other) = open_books(cluster).await;
+        let mut rival = Client::new(cluster, 0).await;
+        other.say("CREATE SEQUENCE marks").await;
+        other.say("SELECT pg_advisory_lock(1)").await;
+        let pay = |name| format!("{}; {}", change(0, name), enter(0, name));
+        let bring = "INSERT INTO noise SELECT cents FROM mill.public.balance";
+        let whole = format!(
+            "BEGIN; SELECT setval('marks', 1); {}; {bring}; SELECT pg_advisory_xact_lock(1); COMMIT",
+            pay("own")
+        );
+        let overtake = async {
+            cluster.sleep(SECOND).await;
+            other.say("UPDATE mill.public.balance SET cents = 0").await;
+            behind(cluster, (&mut rival, &pay("rival")), (&mut other, "SELECT pg_advisory_unlock(1)")).await
+        };
+        assert_eq!(join!(client.say(&whole), overtake).0, "");
+        audit(&mut client, &[]).await;
+    });
+}
+
+#[test]
 fn an_id_that_nobody_has_overtaken_is_kept() {
     on_three_nodes(async |cluster| {
         let (mut client, _) = open_books(cluster).await;

@@ -44,7 +44,7 @@ impl Statement {
 
     /// For a step that goes with its COMMIT. From format 15 on.
     pub fn draw_afresh_if_overtaken(&mut self, left_at: &LeftAt) {
-        let position = |life| left_at.0.get(&life).filter(|(_, has_gap)| !has_gap).map(|it| it.0);
+        let position = |life| left_at.0.get(&life).map(|&(at, has_gap)| Some(at).filter(|_| !has_gap));
         self.grants.iter_mut().for_each(|grants| grants.keep_only_at(position));
     }
 

@@ -227,7 +227,7 @@ enum Given {
     },
     /// It is for no counter, and says that the values need no locks, since they may be drawn [afresh](super::afresh). From format 15 on.
     NoLocks,
-    /// The values are kept only if the counter stands here. From format 15 on.
+    /// The values and readings are kept only if the counter stands here. From format 15 on.
     KeptAt(Option<Position>),
 }
 
@@ -252,13 +252,13 @@ impl Grants {
         self.given.iter().any(|it| matches!(it.given, Given::NoLocks))
     }
 
-    /// `position` is given a counter's life.
-    pub(super) fn keep_only_at(&mut self, position: impl Fn(i64) -> Option<Position>) {
+    /// For the counters that it has drawn from or read. `position` is given one's life, and gives `None` if the transaction has not drawn from it.
+    pub(super) fn keep_only_at(&mut self, position: impl Fn(i64) -> Option<Option<Position>>) {
         let values = self.given.iter().filter(|it| matches!(it.given, Given::Values { .. }));
-        let counters = BTreeSet::from_iter(values.map(|it| (it.sequence, it.life)));
+        let lives = BTreeSet::from_iter(values.map(|it| it.life).chain(self.known.0.keys().copied()));
         let condition =
-            |(sequence, life)| Grant { sequence, life, left: 0, given: Given::KeptAt(position(life)) };
-        self.given.extend(counters.into_iter().map(condition));
+            |life| Some(Grant { sequence: 0, life, left: 0, given: Given::KeptAt(position(life)?) });
+        self.given.extend(lives.into_iter().filter_map(condition));
     }
 
     pub(super) fn may_be_replaced(&self) -> bool {
@@ -266,9 +266,9 @@ impl Grants {
     }
 
     /// Whether this counter stands where its values are kept. `None` if they are kept anyway.
-    pub(super) fn stand_at(&mut self, counter: &Counter) -> Option<bool> {
-        self.of(counter).find_map(|grant| match grant.given {
-            Given::KeptAt(position) => Some(position == Some((counter.last, counter.called))),
+    pub(super) fn stand_at(&self, life: i64, here: Position) -> Option<bool> {
+        self.given.iter().find_map(|grant| match grant.given {
+            Given::KeptAt(position) if grant.life == life => Some(position == Some(here)),
             _ => None,
         })
     }

@@ -350,7 +350,9 @@ fn draw(context: &mut Context, id: Id) -> Result<i64> {
         let is_in_order = context.locks.before_draw();
         // The counter does not show a value whose reservation was lost, so such a one may be the later.
         let hides_values = counter.ceiling.is_some_and(|ceiling| ceiling.era == OUTRUN);
-        let stands = grants.stand_at(&counter).map(|stands| stands && !hides_values);
+        let stands = grants
+            .stand_at(counter.life, (counter.last, counter.called))
+            .map(|stands| stands && !hides_values);
         if stands == Some(false) {
             return Ok(counters.get(sequence.id).advance(sequence, 1, era)?.0);
         }

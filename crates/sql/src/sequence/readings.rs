@@ -86,5 +86,7 @@ pub fn position(context: &mut Context, row: &[Value]) -> Result<Position> {
     if known.is_none() && grants.took.is_none() {
         counters.lack.note_reading(id.int() as Id, life.int(), stored);
     }
-    Ok(known.unwrap_or(stored))
+    // COMMIT then draws afresh, and has the counter to itself.
+    let is_overtaken = grants.stand_at(life.int(), (last.int(), called.bool())) == Some(false);
+    Ok(known.filter(|_| !is_overtaken).unwrap_or(stored))
 }

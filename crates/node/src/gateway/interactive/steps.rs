@@ -33,7 +33,7 @@ pub struct Steps {
     pub all: Vec<Step>,
     /// The index of each that may write, and its place among the steps on all shards.
     writes: Vec<(usize, usize)>,
-    /// By their indexes, for those whose answers may be revised.
+    /// By their indexes.
     drew: BTreeMap<usize, Drew>,
     /// Some have drawn after a change, here or elsewhere, of a row that is not locked.
     pub has_drawn_without_locks: bool,
@@ -113,14 +113,25 @@ impl Steps {
 
     /// Puts new answers, by their statements' seeds, in place of those that have not been heard.
     pub fn revise(&mut self, answers: &mut host::Map<u64, Answer>, unheard: &Unheard) {
+        let (before, mut has_changed) = (self.current_values(), false);
         for (index, step) in self.all.iter_mut().enumerate() {
             let Some(answer) = answers.remove(&step.statement.seed) else { continue };
             if let (Some(old), Some(new)) = (self.drew.get_mut(&index), &answer.effects().drew) {
-                unheard.revise_draws(std::mem::replace(&mut old.values, new.clone()), new.clone());
+                has_changed |= std::mem::replace(&mut old.values, new.clone()) != *new;
             }
             step.digest = answer.digest();
             unheard.revise(step.statement.seed, answer);
         }
+        if has_changed {
+            unheard.revise_draws(before, self.current_values());
+        }
+    }
+
+    /// What they have all drawn. Only the last value of each sequence counts, since one that is restarted repeats them.
+    fn current_values(&self) -> CurrentValues {
+        let mut all = CurrentValues::default();
+        self.drew.values().for_each(|it| all.add(&it.values));
+        all
     }
 
     pub fn has_consulted_tables(&self) -> bool {
@@ -183,8 +194,9 @@ impl Steps {
             }
             (statement.savepoint, statement.flow) = (savepoint, flow);
             let outline = unheard.has(statement.seed).then(|| answer.outline()).flatten();
-            if let Some(values) = answer.effects().drew.clone().filter(|_| outline.is_some()) {
-                self.drew.insert(self.all.len(), Drew { values, outline: answer.outline_without_values() });
+            if let Some(values) = answer.effects().drew.clone() {
+                let outline = outline.and_then(|_| answer.outline_without_values());
+                self.drew.insert(self.all.len(), Drew { values, outline });
             }
             if flow == Flow::Run && statement.may_write() {
                 self.writes.push((self.all.len(), place));
