@@ -294,7 +294,7 @@ pub fn all_references(statement: &Statement, visit: &mut dyn FnMut(Reference)) {
 }
 
 /// Hands over each part of an expression that is a value, before those inside it. By then `t.a[1]` has `t.a` for a part, and
-/// `f(t.*)` has `t`, so that whatever is read by a name is a part of its own. Only `ROW(t.*)` stays as it is.
+/// `f(t.*)` has [`row_called`] `t`, so that whatever is read by a name is a part of its own. Only `ROW(t.*)` stays as it is.
 pub fn edit_values(tree: &mut Expr, mut edit: impl FnMut(&mut Expr)) {
     let mut labels = Labels::default();
     tree.edit(|part| {
@@ -306,6 +306,11 @@ pub fn edit_values(tree: &mut Expr, mut edit: impl FnMut(&mut Expr)) {
             labels.note(expr);
         }
     });
+}
+
+/// `t.*` as one value. It is a qualified name that ends after its relation, which the parser never makes. A bare `t` would mean a column first.
+pub fn row_called(relation: &Ident) -> Expr {
+    Expr::CompoundIdentifier(vec![relation.clone()])
 }
 
 fn single_out_names(expr: &mut Expr) {
@@ -324,7 +329,7 @@ fn single_out_names(expr: &mut Expr) {
                 if let FunctionArgExpr::QualifiedWildcard(name) = arg
                     && let [ast::ObjectNamePart::Identifier(row)] = &name.0[..]
                 {
-                    *arg = FunctionArgExpr::Expr(Expr::Identifier(row.clone()));
+                    *arg = FunctionArgExpr::Expr(row_called(row));
                 }
             }
         }

@@ -69,7 +69,7 @@ pub fn without_stars(list: &[FunctionArg]) -> Cow<'_, [FunctionArg]> {
             && let [only] = &name.0[..]
             && let Some(row) = only.as_ident()
         {
-            plain.to_mut()[at] = FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Identifier(row.clone())));
+            plain.to_mut()[at] = FunctionArg::Unnamed(FunctionArgExpr::Expr(syntax::named::row_called(row)));
         }
     }
     plain

@@ -177,6 +177,12 @@ impl Binder<'_> {
             }
             _ if is_default(expr) => fail!(SYNTAX_ERROR, "DEFAULT is not allowed in this context"),
             Expr::Identifier(ident) => self.column(std::slice::from_ref(ident)),
+            Expr::CompoundIdentifier(parts)
+                if let [row] = &parts[..]
+                    && self.relation(&syntax::name(row)).is_ok() =>
+            {
+                self.relation_as_value(&syntax::name(row))
+            }
             Expr::CompoundIdentifier(parts) => self.column(parts),
             Expr::CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),
             Expr::Value(value) => self.literal(&value.value),

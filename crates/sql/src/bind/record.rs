@@ -108,6 +108,9 @@ impl Binder<'_> {
                     self.scopes.iter().any(|scope| !matches!(only(&scope.names.visible, &name), Ok(None)));
                 return if is_column { Ok(None) } else { self.whole_row(&name) };
             }
+            Expr::CompoundIdentifier(parts) if let [row] = &parts[..] => {
+                return self.whole_row(&syntax::name(row));
+            }
             _ => return Ok(None),
         };
         syntax::refuse_any(&[(members.is_empty(), "an empty row")])?;

@@ -499,13 +499,17 @@ impl Binder<'_> {
                 }
             }
         }
-        match self.relation(&name).map(|(level, entry)| (level, &entry.fields[..])) {
+        self.relation_as_value(&name)
+    }
+
+    pub(super) fn relation_as_value(&mut self, name: &str) -> Result<Typed> {
+        match self.relation(name).map(|(level, entry)| (level, &entry.fields[..])) {
             Ok((level, [field])) if field.whole => self.refer(level, field.clone()),
             Ok((level, _)) if self.scopes[level].names.has(Kind::System) => {
                 syntax::refuse(format_args!("using the whole row \"{name}\" as a value"))
             }
-            Ok(_) => self.row_as_value(&sqlparser::ast::Expr::Identifier(parts[0].clone())),
-            Err(_) => Err(no_column(&name, &format!("\"{name}\""))),
+            Ok(_) => self.row_as_value(&syntax::named::row_called(&Ident::with_quote('"', name))),
+            Err(_) => Err(no_column(name, &format!("\"{name}\""))),
         }
     }
 

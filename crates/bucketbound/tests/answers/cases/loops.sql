@@ -246,3 +246,20 @@ SELECT id, is_late(b.*), is_large(b.parts[1]), is_large((total).cents) FROM bill
 DO $$ DECLARE it record; BEGIN FOR it IN SELECT id, is_late(bills.*) AS late FROM bills WHERE is_large((total).cents / 100) LOOP
   INSERT INTO seen VALUES (it.id * it.late::int); END LOOP; END $$
 TABLE seen
+
+## a starred argument is the row, though a column has its name (connected to it)
+CREATE TABLE status (id int PRIMARY KEY, status text, cents int); INSERT INTO status VALUES (1, 'paid', 500)
+CREATE FUNCTION stamp(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN n + 1; END $$
+CREATE FUNCTION shown(it anyelement) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN to_jsonb(it); END $$
+CREATE FUNCTION steady(it anyelement) RETURNS text STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN to_jsonb(it); END $$
+CREATE FUNCTION owed(it status) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN it.cents; END $$
+CREATE FUNCTION inlined(it status) RETURNS int LANGUAGE sql AS 'SELECT it.cents'
+SELECT jsonb_build_object('n', stamp(id), 'row', status.*) FROM status
+SELECT shown(status.*), shown(status), owed(status.*) FROM status
+SELECT steady(status.*), steady(status), inlined(status.*) FROM status
+SELECT shown(cents.*), shown(to_jsonb(cents.*)) FROM status cents
+SELECT shown(n.*) FROM generate_series(1, 2) n
+SELECT id FROM status WHERE owed(status.*) = 500
+DO $$ DECLARE it record; BEGIN FOR it IN SELECT id FROM status WHERE owed(status.*) = 500 LOOP
+  INSERT INTO status SELECT it.id + 1, shown(status.*), 0 FROM status; END LOOP; END $$
+SELECT * FROM status ORDER BY id
