@@ -88,7 +88,7 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
-    /// For a query that tests what the path finds. It would read `database`, which it has asked for by a name or an oid if it `is_named`.
+    /// For a query that tests what the path finds, or prints names by it. It would read `database`, which it has asked for by a name or an oid if it `is_named`.
     pub(super) async fn follow_path(
         &mut self,
         query: &Query,
@@ -101,11 +101,7 @@ impl<B: Backend> Session<'_, B> {
         let Some(place) = place.filter(|_| path.len() > 1 && Neighbours::can_be_sent()) else {
             return Ok(Aim::One(database));
         };
-        let own = statement.clone();
-        let Some(sight) = self.work_out(move || Sight::of(&own)).await? else {
-            return Ok(Aim::One(database));
-        };
-        let (kinds, mut earlier) = (sight.kinds(), Listing::default());
+        let mut earlier = Listing::default();
         if is_named {
             for other in &path[..place] {
                 earlier.add(&self.list_names(other, &Kind::ALL).await?);
@@ -113,7 +109,11 @@ impl<B: Backend> Session<'_, B> {
             statement.set_neighbours(Neighbours { earlier, later: None });
             return Ok(Aim::One(database));
         }
-        let mut listings = Vec::new();
+        let own = statement.clone();
+        let Some(sight) = self.work_out(move || Sight::of(&own)).await? else {
+            return Ok(Aim::One(database));
+        };
+        let (kinds, mut listings) = (sight.kinds(), Vec::new());
         for other in &path[place + 1..] {
             listings.push(self.list_names(other, &kinds).await?);
         }
@@ -128,7 +128,7 @@ impl<B: Backend> Session<'_, B> {
         }
         if databases.iter().all(|it| it.0 == database) {
             return Ok(Aim::One(database));
-        } else if !query.reads_only_catalog() || databases.len() > 1 && !sight.is_plain() {
+        } else if !query.reads_only_catalog() || !sight.can_go_to(databases.len()) {
             return Err(spans_path());
         }
         Ok(Aim::Several(Shares { sight: sight.into(), databases }))

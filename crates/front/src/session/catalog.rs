@@ -164,7 +164,7 @@ impl<B: Backend> Session<'_, B> {
         } else if database != routed {
             self.turn_to(&database, statement);
         }
-        match query.may_test_path() {
+        match query.may_test_path() || has_asked_for_one && query.may_print_names() {
             true => self.follow_path(query, statement, database, has_asked_for_one).await,
             false => Ok(Aim::One(database)),
         }

@@ -455,6 +455,20 @@ async fn known_bug_the_details_of_a_table_that_is_asked_for_by_name_alone_are_on
     check(&pool, &[("SET search_path = mine", ""), (columns, "a,a")]).await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "pg_function_is_visible")]
+async fn known_bug_a_function_hides_one_with_other_arguments_later_on_the_path() {
+    let (_server, pool) = platform().await;
+    let visible = "SELECT proname FROM pg_proc WHERE proname = 'levy' AND pg_function_is_visible(oid)";
+    let steps = [
+        ("CREATE FUNCTION mine.levy(text) RETURNS int LANGUAGE sql AS 'SELECT 1'", ""),
+        ("CREATE FUNCTION theirs.levy(int) RETURNS int LANGUAGE sql AS 'SELECT 2'", ""),
+        ("SET search_path = mine, theirs", ""),
+        (visible, "levy,levy"),
+    ];
+    check(&pool, &steps).await;
+}
+
 async fn define_types(pool: &Client) {
     for merchant in ["mine", "theirs"] {
         let types = format!(

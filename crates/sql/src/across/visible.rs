@@ -56,6 +56,7 @@ struct Plain {
 pub struct Sight {
     sought: Vec<Sought>,
     plain: Option<Plain>,
+    asks_aside: bool,
 }
 
 pub fn spans_path() -> SqlError {
@@ -75,6 +76,23 @@ pub(crate) fn may_test_path(text: &str) -> bool {
 impl Query {
     pub fn may_test_path(&self) -> bool {
         self.names.system_tables && may_test_path(&self.template)
+    }
+
+    /// Whether it may print a name, which has its schema only if the path would not find it.
+    pub fn may_print_names(&self) -> bool {
+        const STARTS: [&str; 8] = [
+            "regclass",
+            "regtype",
+            "regproc",
+            "to_reg",
+            "pg_get_",
+            "pg_describe_",
+            "pg_typeof",
+            "format_type",
+        ];
+        let prints =
+            |word: &str| STARTS.iter().any(|it| word.starts_with(it)) || word.ends_with("_is_visible");
+        self.effect == crate::Effect::Read && self.words().any(|word| prints(&word.to_ascii_lowercase()))
     }
 }
 
@@ -97,6 +115,30 @@ fn compares_schemas(condition: &Expr) -> bool {
     let is_it = |call: &ast::Function| Call::of(call).is_ok_and(|it| it.name == SCHEMAS);
     condition.has(|part| matches!(part, Met::Expr(Expr::Function(call)) if is_it(call)))
         && !condition.has(|part| matches!(part, Met::Factor(ast::TableFactor::Table { args: None, .. })))
+}
+
+fn is_test(name: &str) -> bool {
+    TESTS.iter().any(|it| it.0 == name)
+}
+
+fn calls(part: Met, is_it: impl Fn(&str) -> bool) -> bool {
+    matches!(part, Met::Expr(Expr::Function(call)) if Call::of(call).is_ok_and(|it| is_it(&it.name)))
+}
+
+/// Whether a row may be kept because it fails a test, as under NOT or in an outer join. One database cannot tell that for the others.
+fn keeps_failures(select: &ast::Select) -> bool {
+    let has_test = |condition: &Expr| {
+        let mut is_found = false;
+        own_calls(condition, |call| is_found |= is_test(&call.name));
+        is_found
+    };
+    let buries_test = |it: &Expr| has_test(it) && !calls(Met::Expr(syntax::unparenthesized(it)), is_test);
+    select.selection.iter().flat_map(conjuncts).any(buries_test)
+        || select.from.iter().flat_map(|it| &it.joins).any(|join| match sides(join) {
+            (false, false, JoinConstraint::On(on)) => conjuncts(on).into_iter().any(buries_test),
+            (.., JoinConstraint::On(on)) => has_test(on) || compares_schemas(on),
+            _ => false,
+        })
 }
 
 fn bare(mut expr: &Expr) -> &Expr {
@@ -184,7 +226,24 @@ impl Reader<'_> {
                 }
             }
         }
+        sought.is_first_only &= !keeps_failures(select);
         Some(sought)
+    }
+
+    /// Whether this SELECT has no test, and looks for a name or at the current schema. It then means the first database.
+    fn asks_aside(&self, arm: &SetExpr) -> bool {
+        let SetExpr::Select(select) = arm else { return false };
+        let is_by_name = |condition: &Expr| {
+            let compared = self.compared(condition).and_then(|it| column(it.0));
+            compared.is_some_and(|(_, name)| NAMES.iter().any(|it| it.1.contains(&&*name)))
+        };
+        let is_current = |part: Met| {
+            calls(part, |name| name == "current_schema")
+                || matches!(part, Met::Expr(Expr::Identifier(name)) if syntax::name(name) == "current_schema")
+        };
+        !select.from.is_empty()
+            && !arm.has(|part| calls(part, |name| is_test(name) || name == SCHEMAS))
+            && (arm.has(is_current) || select.selection.iter().flat_map(conjuncts).any(is_by_name))
     }
 
     /// For each test that this SELECT itself has.
@@ -247,7 +306,7 @@ impl Reader<'_> {
             };
             Some((self.output(&key.expr, select.outputs)?, descends))
         };
-        (!spans_rows && select.distinct_on.is_empty())
+        (!spans_rows && !keeps_failures(written) && select.distinct_on.is_empty())
             .then(|| Plain { is_distinct: select.distinct, order: clauses.order.iter().map(key).collect() })
     }
 }
@@ -257,15 +316,17 @@ impl Sight {
     pub fn of(statement: &Statement) -> Result<Option<Self>> {
         let Tree::Parsed(tree) = parse::statement(&statement.template)? else { return Ok(None) };
         let (reader, mut tests) = (Reader(statement.typed_arguments().collect()), Vec::new());
+        let mut asks_aside = false;
         tree.has(|part| {
             if let Met::Query(query) = part {
+                asks_aside |= named::arms(&query.body).into_iter().any(|arm| reader.asks_aside(arm));
                 tests.extend(named::arms(&query.body).into_iter().flat_map(|arm| reader.tests(arm)));
             }
             false
         });
         let plain = reader.plain(&tree, tests.len());
         let sought = Vec::from_iter(tests.into_iter().flatten());
-        Ok((!sought.is_empty()).then_some(Self { sought, plain }))
+        Ok((!sought.is_empty()).then_some(Self { sought, plain, asks_aside }))
     }
 
     /// Those whose names matter to it.
@@ -282,8 +343,9 @@ impl Sight {
         })
     }
 
-    pub fn is_plain(&self) -> bool {
-        self.plain.is_some()
+    /// Whether so many databases can answer it, of which some are not the first.
+    pub fn can_go_to(&self, databases: usize) -> bool {
+        !self.asks_aside && (databases == 1 || self.plain.is_some())
     }
 
     /// Each later database gives two answers: as it is, and as if it were not on the path. The second has the rows that are not its share,

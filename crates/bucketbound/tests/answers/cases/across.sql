@@ -136,6 +136,14 @@ SELECT count(*) FROM pg_type WHERE typname = 'mood' AND pg_type_is_visible(oid)
 SELECT count(*) FROM pg_proc WHERE proname = 'levy' AND pg_function_is_visible(oid)
 SELECT attname FROM pg_attribute WHERE attrelid = 'bills'::regclass AND attnum > 0 AND pg_type_is_visible(atttypid)
 SELECT relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace AND nspname IN (SELECT unnest(current_schemas(false))) WHERE relname = 'areas'
+-- A hidden name is printed with its schema.
+SELECT format('TRUNCATE %s', oid::regclass) FROM pg_class WHERE relnamespace = 'yonder'::regnamespace AND relkind = 'r' ORDER BY relname
+SELECT format_type(t.oid, NULL) FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE nspname = 'yonder' AND typtype = 'e' ORDER BY typname
+SELECT 'yonder.twice'::regclass::text, pg_table_is_visible('yonder.twice'::regclass), pg_table_is_visible('yonder.fees'::regclass)
+? SELECT EXISTS (SELECT FROM pg_class WHERE relname = 'areas' AND pg_table_is_visible(oid)),
+  EXISTS (SELECT FROM pg_tables WHERE tablename = 'bills' AND schemaname = current_schema)
+? SELECT n FROM unnest(ARRAY['bills', 'areas', 'absent']) n LEFT JOIN pg_class c ON relname = n AND pg_table_is_visible(c.oid) WHERE c.oid IS NULL
+? SELECT relname FROM pg_class WHERE relname = 'twice' AND NOT pg_table_is_visible(oid)
 -- As Rails lists enums, and as JDBC ranks types.
 SELECT t.typname, n.nspname, count(enumlabel) FROM pg_enum JOIN pg_type t ON t.oid = enumtypid JOIN pg_namespace n ON t.typnamespace = n.oid
   WHERE n.nspname = ANY (current_schemas(false)) GROUP BY t.oid, n.nspname, t.typname
