@@ -169,6 +169,9 @@ pub trait Backend: Clone + Send + 'static {
         false
     }
 
+    /// At a standby, notes a role by which a statement of this request has been allowed.
+    fn rely_on(&mut self, _: crate::RoleVersion) {}
+
     /// Whether a request that a failure has surely kept from taking effect waits for that to pass, and is then sent again.
     fn set_patient(&mut self, _: bool) {}
 

@@ -51,7 +51,7 @@ pub use listener::{Heard, Interest, Listener};
 pub use lobby::Arrival;
 pub use registry::{Inquiry, Report, Work};
 pub use roles::Revocations;
-pub use roles::{CLUSTER_DATABASE, ROLES_DATABASE, RoleId};
+pub use roles::{CLUSTER_DATABASE, ROLES_DATABASE, RoleId, RoleVersion};
 pub use room::{UNCOUNTED_BYTES, count_answers, no_room, tie_answers};
 pub use socket::{Letter, Loan};
 pub use tls::Tls;
@@ -152,6 +152,11 @@ impl Front {
             transit: Arc::new(sql::Pool::new(config.transit_bytes.unwrap_or(DEFAULT_TRANSIT_BYTES))),
             host,
         })
+    }
+
+    /// For a standby's transaction that has just chosen its moment. Fails if these were not the roles of that moment.
+    pub async fn expect_roles_as_of(&self, versions: &[RoleVersion], moment: u64) -> values::Result<()> {
+        self.roles.expect_as_of(versions, moment).await
     }
 
     /// Follows the roles, and tends the audit log and the pool. Only the administrator can log in without it.

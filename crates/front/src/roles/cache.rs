@@ -76,6 +76,8 @@ pub struct Roles {
     confirmed: AtomicU64,
     /// The next round must make a real read.
     wants_read: AtomicBool,
+    /// At a standby, a moment whose every change the copy has.
+    pub(super) has_applied: AtomicU64,
 }
 
 #[derive(Default)]
@@ -129,6 +131,7 @@ impl Roles {
             generation: AtomicI64::new(0),
             confirmed: AtomicU64::new(0),
             wants_read: AtomicBool::new(false),
+            has_applied: AtomicU64::new(0),
         };
         // Never released, so that the administrator's logins need no real read.
         std::mem::forget(roles.hold(super::ADMINISTRATOR));
@@ -144,6 +147,10 @@ impl Roles {
         };
         held.entry(name.clone()).or_insert_with(unknown).holds += 1;
         Hold { roles: self, name }
+    }
+
+    pub(super) fn held(&self, name: &str) -> Option<Arc<Role>> {
+        self.state.lock().held.get(name).map(|held| held.role.clone())
     }
 
     pub(super) fn edition(&self) -> u64 {

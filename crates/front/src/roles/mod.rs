@@ -13,6 +13,7 @@ mod grant;
 pub mod mentions;
 mod reading;
 pub mod store;
+mod versions;
 
 use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc, time::Duration};
 
@@ -28,6 +29,7 @@ use sql::{
 };
 use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, fail};
 
+pub use self::versions::RoleVersion;
 use crate::{
     Backend, Terms,
     limits::{Amounts, Limit, UNLIMITED},

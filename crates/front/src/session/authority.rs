@@ -31,6 +31,13 @@ impl<B: Backend> Session<'_, B> {
         if self.access.renew() {
             self.seat.line.check_against(&self.access.role);
         }
+        self.rely_on_roles();
+    }
+
+    fn rely_on_roles(&mut self) {
+        if self.backend.is_standby() {
+            self.access.versions().for_each(|version| self.backend.rely_on(version));
+        }
     }
 
     /// Acts as the role that the settings name. If this fails, the session has no rights until they name another.
@@ -59,6 +66,7 @@ impl<B: Backend> Session<'_, B> {
 
     /// Readies a client's statement for the backend, confined to the database that its role was granted.
     pub(super) async fn routed(&mut self, database: Arc<str>, mut statement: Statement) -> Result<Routed> {
+        self.rely_on_roles();
         self.heed_users_database(&database, &mut statement).await?;
         // A transaction that has been launched was allowed then, and may have committed.
         statement.read_only |=

@@ -60,6 +60,8 @@ pub struct Client {
     /// See [`Patience`].
     is_patient: Arc<AtomicBool>,
     pub(super) began_at_standby: bool,
+    /// At a standby, the roles by which this request's statements have been allowed.
+    pub(super) relied_on: Arc<Mutex<Vec<front::RoleVersion>>>,
 }
 
 /// A transaction being put together.
@@ -111,6 +113,7 @@ impl Client {
             writers,
             is_patient,
             began_at_standby: false,
+            relied_on: Arc::default(),
         }
     }
 
@@ -463,6 +466,16 @@ impl Backend for Client {
 
     fn begin_request(&mut self) {
         self.arrived_in.store(self.node.current_id().0, Relaxed);
+        if self.began_at_standby {
+            self.relied_on.lock().clear();
+        }
+    }
+
+    fn rely_on(&mut self, version: front::RoleVersion) {
+        let mut relied_on = self.relied_on.lock();
+        if !relied_on.contains(&version) {
+            relied_on.push(version);
+        }
     }
 
     fn is_standby(&self) -> bool {

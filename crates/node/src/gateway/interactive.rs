@@ -122,6 +122,8 @@ pub struct Interactive {
     has_windows: bool,
     /// At a standby, the moment that it reads, from its first statement on.
     applied: Option<Timestamp>,
+    /// Its session's roles as of that moment.
+    roles: Vec<front::RoleVersion>,
     /// The [guard](sql::advisory::guard) of the `setval` that is about to run.
     guard: Option<Routed>,
     unheard: Unheard,
@@ -164,6 +166,7 @@ impl Interactive {
             wants_provisional: false,
             has_windows: false,
             applied: None,
+            roles: Vec::new(),
             guard: None,
             unheard: Unheard::default(),
             spent: Duration::ZERO,

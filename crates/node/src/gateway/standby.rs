@@ -28,7 +28,11 @@ impl Client {
         let Some(applied) = shared.applied.as_ref().filter(|_| self.is_at_standby()) else { return Ok(None) };
         let newest = async { Ok(health.within_deadline(applied.newest()).await?) };
         match Box::pin(health.unless_canceled(cancel, newest)).await {
-            Ok(Ok(Some(moment))) => Ok(Some(moment)),
+            Ok(Ok(Some(moment))) => {
+                let roles = self.relied_on.lock().clone();
+                Box::pin(shared.front.expect_roles_as_of(&roles, moment.0)).await?;
+                Ok(Some(moment))
+            }
             Ok(Ok(None)) => Err(Refusal::failed(
                 SqlState::RETRY,
                 "the transaction was not run: this standby is being promoted",

@@ -12,6 +12,9 @@ impl Interactive {
     pub(super) async fn applied_moment(&mut self, cancel: &Cancel) -> Result<Option<Timestamp>, Refusal> {
         if self.applied.is_none() && self.client.is_at_standby() {
             self.applied = Box::pin(self.client.applied_moment(cancel)).await?;
+            self.roles = self.client.relied_on.lock().clone();
+        } else if self.applied.is_some() {
+            self.client.relied_on.lock().iter().try_for_each(|role| role.expect_among(&self.roles))?;
         }
         Ok(self.applied)
     }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use host::Stream;
 use lab::{
-    client::{Connection, Failure},
+    client::{Connection, Failure, Login},
     history::{Outcome, database_name},
 };
 
@@ -125,4 +125,41 @@ pub async fn a_standby_is_read_long_after_its_last_window(cluster: &Cluster) -> 
     cluster.sleep(PATIENCE / 2).await;
     let count = regions.standby.insist("SELECT count(*) FROM shop.t").await?;
     (count == "20").then_some(()).ok_or_else(|| wrong(format!("the standby has {count} rows")))
+}
+
+/// One step of the standby's applies a change of the clerk's rights and a later one of the rows. No moment has both the row and the right.
+pub async fn a_standby_has_the_roles_of_its_moment(cluster: &Cluster) -> Step {
+    const READ: &str = "SELECT count(*) FROM shop.public.t WHERE v = 'secret'";
+    let is_revoked = cluster.dice.chance(0.5);
+    cluster.open_shop().await?;
+    cluster
+        .insist("CREATE DATABASE office; CREATE USER clerk; GRANT SELECT ON DATABASE office TO clerk")
+        .await?;
+    let (grant, write) =
+        ("GRANT SELECT ON DATABASE shop TO clerk", "UPDATE shop.t SET v = 'secret' WHERE n = 1");
+    cluster.insist(if is_revoked { grant } else { write }).await?;
+    let regions = Regions::seed(cluster, trio).await?;
+    regions.start_nodes().await;
+    let login = Login { user: "clerk".into(), database: "office".into(), ..Login::default() };
+    let mut clerk =
+        Connection::open(regions.standby.connect(0).map_err(wrong)?, &login).await.map_err(wrong)?;
+    clerk.query(if is_revoked { READ } else { "BEGIN; SELECT FROM pg_class" }).await.map_err(wrong)?;
+    let changes = match is_revoked {
+        true => ["REVOKE SELECT ON DATABASE shop FROM clerk", write],
+        false => ["DELETE FROM shop.t", grant],
+    };
+    for sql in changes {
+        cluster.insist(sql).await?;
+    }
+    let _shipper = regions.ship(CLIENTS);
+    if !is_revoked {
+        cluster.sleep(secs(10)).await;
+    }
+    for _ in 0..500 {
+        cluster.sleep(millis(10)).await;
+        if clerk.query(READ).await.is_ok_and(|answers| answers[0].rows[0].text(0) != Some("0")) {
+            return Err(wrong("the clerk has read a row that it never might"));
+        }
+    }
+    Ok(())
 }
