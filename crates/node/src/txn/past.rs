@@ -13,7 +13,14 @@
 //! written, and each shard is fixed alone: 40,000 that are read at one moment need no coordination.
 //! `models/timestamps.py` checks these rules.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use front::Terms;
 use host::{Host, Instant};
@@ -80,6 +87,8 @@ pub struct Past {
     runner: Arc<Runner>,
     /// At most one for each shard, least recently used first.
     kept: Mutex<VecDeque<Kept>>,
+    /// No successor of ours has applied a standby's change of this moment or earlier.
+    applied_through: AtomicU64,
 }
 
 impl Past {
@@ -99,6 +108,7 @@ impl Past {
             timekeeper: timekeeper.clone(),
             runner: runner.clone(),
             kept: Mutex::default(),
+            applied_through: AtomicU64::new(if cx.shared.is_standby() { 0 } else { u64::MAX }),
         })
     }
 
@@ -116,8 +126,20 @@ impl Past {
         self.shared.clock.observe(moment);
         shard.stamped_through(moment).await;
         let version = shard.serve_if(is_use.then(|| self.host.now()), |state| state.history.as_of(moment))?;
+        if moment.0 > self.applied_through.load(SeqCst) {
+            Box::pin(self.confirm_applied(moment)).await?;
+        }
         let proof = self.prover.settle(version.read_as_of(&self.log, moment), false).await?;
         Ok((proof, version))
+    }
+
+    /// At a standby the fourth step proves nothing, since a successor appends changes with the primary's old stamps. But a reader
+    /// names only a moment that has been applied. So if we are still an owner after it has asked, we have all of that moment.
+    async fn confirm_applied(&self, moment: Timestamp) -> Result<(), Refusal> {
+        let through = if self.shared.is_standby() { moment.0 } else { u64::MAX };
+        self.prover.confirm().await?;
+        self.applied_through.fetch_max(through, SeqCst);
+        Ok(())
     }
 
     pub async fn answer(

@@ -176,6 +176,7 @@ pub static STORIES: &[Story] = &stories![
     standbys::the_standby_loses_what_was_shipped in standbys::prepare_objects_of_their_own,
     standbys::a_retention_is_taken_back in copies::keeping_everything,
     standbys::a_standby_has_the_roles_of_its_moment in copies::keeping_everything,
+    standbys::a_standbys_owner_is_replaced_before_a_window in copies::keeping_everything,
     standbys::a_fence_is_cut_short in copies::keeping_everything,
     standbys::a_drill_is_promoted_beside_the_standby in copies::keeping_everything,
     standbys::a_distant_standby_takes_over_without_loss in standbys::prepare_distance,

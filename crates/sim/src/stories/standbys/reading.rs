@@ -8,7 +8,7 @@ use lab::{
     history::{Outcome, database_name},
 };
 
-use super::{PATIENCE, Regions, prepare_prompt_erasure, wrong};
+use super::{PATIENCE, Regions, WINDOWS, prepare_prompt_erasure, wrong};
 use crate::{
     Cluster, Halt, Point, Verb, millis,
     network::CLIENTS,
@@ -162,4 +162,40 @@ pub async fn a_standby_has_the_roles_of_its_moment(cluster: &Cluster) -> Step {
         }
     }
     Ok(())
+}
+
+/// Its log has stored a clock beyond the second window's end. It is then replaced, and does not know, before that window comes.
+pub async fn a_standbys_owner_is_replaced_before_a_window(cluster: &Cluster) -> Step {
+    const READ: &str = "SELECT v FROM shop.t WHERE n = 1";
+    cluster.open_shop().await?;
+    let regions = Regions::seed(cluster, trio).await?;
+    let standby = &regions.standby;
+    regions.start_nodes().await;
+    let _shipper = regions.ship(CLIENTS);
+    regions.catch_up().await?;
+    let newest = regions.windows(&regions.operator).await?.newest().await.map_err(wrong)?.number;
+    let hold = |later| {
+        standby.traps.stall(Point::before(Verb::Create, format!("{WINDOWS}{}", u64::MAX - newest - later)))
+    };
+    let (first, second) = (hold(3), hold(4));
+    while cluster.world.timeout(millis(10), first.sprung()).await.is_none() {
+        cluster.insist("UPDATE shop.t SET v = md5(v) WHERE n = 1").await?;
+    }
+    cluster.insist("UPDATE shop.t SET v = 'second' WHERE n = 1").await?;
+    cluster.sleep(secs(2)).await;
+    drop(first);
+    cluster.sleep(secs(2)).await;
+    let owner = standby.owner_of("shop").ok_or(Halt::Astray)?;
+    let mut session = standby.log_in(owner).await.map_err(wrong)?;
+    let _blind = standby.traps.stall(Point::before(Verb::List, protocol::keys::NODES).by(owner));
+    standby.denounce(owner);
+    standby.set_isolated(owner, true);
+    drop(second);
+    standby.expect(async || standby.ask((owner + 1) % 3, READ).await.is_ok_and(|it| it == "second")).await?;
+    match session.query(READ).await {
+        Ok(answers) if answers[0].rows[0].text(0) != Some("second") => {
+            Err(wrong("a client has gone back in time"))
+        }
+        _ => Ok(()),
+    }
 }
