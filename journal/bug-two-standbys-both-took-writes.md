@@ -12,6 +12,6 @@ A standby's shipper and nodes copy that news into its own bucket, so it is refus
 Two that are forced while that bucket is out cannot be kept apart. Once it is back, the first to create the object goes on, and the other retires itself, with its past readable.
 An alarm alone would have left two primaries for good. The price is that the loser may be the one that the operator had meant to keep.
 
-The object names a standby by a number that was drawn for it, since two servers may have buckets of one name, and one bucket may have two names. It takes format 15.
+The object names a standby by a number that was drawn for it, since two servers may have buckets of one name, and one bucket may have two names. It has a copy, since a second test brought the bug back by losing it. It takes format 15.
 
 The story is `a_primary_has_one_successor`, with the mistakes `any-standby-succeeds` and `a-beaten-standby-goes-on`. The model's case is `two-standbys`.

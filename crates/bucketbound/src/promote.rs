@@ -172,10 +172,15 @@ async fn claim_primary(
     let claim = async {
         let source = node::knock(host, location.store_at(&pairing.primary, elsewhere).ok()?).await.ok()?;
         Pairing::at_primary(&source, place).await.ok()?.filter(|it| it.id == pairing.id)?;
+        if node::is_a_copy(host, bucket, location.store_at(&pairing.standby, Elsewhere::default()).ok()?)
+            .await
+        {
+            return None;
+        }
         let succession = Succession { host, source: &source, target, place };
         match if is_standby { succession.claim().await } else { Ok(()) } {
             Err(beaten @ BackupError::Beaten(_)) => Some(Err(beaten)),
-            _ => Some(Ok(source)),
+            claimed => claimed.ok().map(|()| Ok(source)),
         }
     };
     let found = host.timeout(CLAIM_PATIENCE, claim).await.flatten().transpose()?;

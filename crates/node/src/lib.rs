@@ -63,7 +63,7 @@ pub use shipping::{
     read_back::ReadBack,
     shipper::Shipper,
     succession::{Purpose, Succession},
-    warden::{Reach, knock},
+    warden::{Reach, is_a_copy, knock},
     windows::{Window, Windows},
 };
 

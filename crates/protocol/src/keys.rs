@@ -19,7 +19,7 @@
 //! nodes/map-<number>                    which nodes should own databases; from format 14; only the last is kept
 //! nodes/upgrade-<format>                the bar: no build may run that cannot read this format
 //! nodes/retired-<moment>                a standby has taken over, so no node that joins may write; -sealed once no other can
-//! nodes/retired-for                     from format 15, the one standby that may do so
+//! nodes/retired-for                     from format 15, the one standby that may do so; it has a copy, .copy
 //! cluster/groups                        every database is in a directory
 //! <group's first digits>/lease/<group>/<epoch>-<revision>.main   directories, newest first; each has a copy, !witness
 //! <hash>/db/..., <hash>/witness/...     the leases that each shard had in formats 9 to 11
@@ -172,6 +172,7 @@ pub(crate) fn parse_retired(key: &str) -> Option<(Timestamp, bool)> {
 
 /// It begins as the bars do, so that whoever deletes those to undo a fence deletes this too.
 pub const SUCCESSOR: &str = "nodes/retired-for";
+pub const SUCCESSOR_COPY: &str = "nodes/retired-for.copy";
 pub const PRIMARY: &str = "cluster/primary";
 pub const SUCCESSION: &str = "cluster/succession";
 pub const LACKS: &str = "cluster/lacks/";

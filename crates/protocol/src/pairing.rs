@@ -85,12 +85,23 @@ pub async fn standbys(primary: &Bucket) -> Vec<String> {
 
 impl Successor {
     pub async fn of(primary: &Bucket) -> Result<Option<Self>, Corrupt> {
-        read(primary, keys::SUCCESSOR).await
+        match futures::join!(read(primary, keys::SUCCESSOR), read(primary, keys::SUCCESSOR_COPY)) {
+            (Ok(None) | Err(_), Ok(Some(copy))) => Ok(Some(copy)),
+            (found, _) => found,
+        }
     }
 
-    /// Returns the one that has come first.
+    /// Returns the one that has come first. The bucket may then lose either object.
     pub async fn claim(&self, primary: &Bucket) -> Result<Self, Corrupt> {
-        envelope::unwrap(keys::SUCCESSOR, &primary.get_or_create(keys::SUCCESSOR, envelope::wrap(self)).await)
+        let first = match Self::of(primary).await? {
+            Some(first) => first,
+            None => envelope::unwrap(
+                keys::SUCCESSOR,
+                &primary.get_or_create(keys::SUCCESSOR, envelope::wrap(self)).await,
+            )?,
+        };
+        primary.get_or_create(keys::SUCCESSOR_COPY, envelope::wrap(&first)).await;
+        Ok(first)
     }
 
     pub fn is(&self, other: &Self) -> bool {
@@ -112,7 +123,7 @@ impl Verdict {
 pub(crate) fn check_object(key: &str, body: &[u8]) -> Result<bool, Corrupt> {
     match key {
         keys::PRIMARY => envelope::unwrap::<Pairing>(key, body).map(|_| true),
-        keys::SUCCESSOR => envelope::unwrap::<Successor>(key, body).map(|_| true),
+        keys::SUCCESSOR | keys::SUCCESSOR_COPY => envelope::unwrap::<Successor>(key, body).map(|_| true),
         keys::SUCCESSION => envelope::unwrap::<Verdict>(key, body).map(|_| true),
         _ => Ok(false),
     }

@@ -379,6 +379,7 @@ async fn a_forced_promotion_fences_the_primary_without_a_shipper_and_no_other_st
     primary.node(0).kill().await;
     primary.node(0).restart(lab::cluster::Cache::Empty).await?;
     assert!(refusal_at(&primary, 0).await.contains("57P03"));
+    bucket_of(&primary)?.delete(vec!["nodes/retired-for".into()]).await;
     for flags in [&["promote", "--force"][..], &["promote", "--fence", &primary.location()]] {
         let said = complaint(&other, flags).await?;
         assert!(said.contains("one successor") && said.contains(STANDBY), "{said}");
@@ -386,6 +387,28 @@ async fn a_forced_promotion_fences_the_primary_without_a_shipper_and_no_other_st
     assert!(complaint(&primary, &["ship", "--to", OTHER]).await?.contains("one successor"));
     let status = printed(&other, &["status"]).await?;
     assert!(status.contains("of no more use") && !status.contains("It has been promoted"), "{status}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_of_a_standby_on_another_server_fences_nobody() -> Result<()> {
+    let dirs = [(); 4].map(|()| tempfile::tempdir().expect("there is a temporary folder"));
+    let (primary, server) = futures::try_join!(
+        Cluster::start(without_latency(dirs[0].path(), 1)),
+        Cluster::start(without_latency(dirs[1].path(), 0))
+    )?;
+    let (standby, copy) =
+        (beside(&primary, STANDBY, dirs[2].path()).await?, beside(&server, STANDBY, dirs[3].path()).await?);
+    let (shipper, from, to) = (ship(&primary), bucket_of(&standby)?, bucket_of(&copy)?);
+    until(&standby, "shipped", &mut connect(&primary, 0).await?).await?;
+    shipper.kill().await;
+    for object in from.list("", None).await {
+        to.put(&object.key, from.get(&object.key).await.unwrap_or_default()).await;
+    }
+    copy.add_node(NodeOptions::default()).await?;
+    printed(&copy, &["promote", "--force"]).await?;
+    tokio::time::sleep(5 * SECOND).await;
+    assert!(bucket_of(&primary)?.list("nodes/retired-", None).await.is_empty());
     Ok(())
 }
 
@@ -422,6 +445,7 @@ async fn a_lost_window_is_named_by_verify_and_the_promotion() -> Result<()> {
     assert!(complaint(&standby, &["promote", "--fence", &primary.location()]).await?.contains(&lost));
     insist(&mut connect(&primary, 0).await?, "CREATE DATABASE shop").await?;
     assert!(complaint(&standby, &["promote", "--force"]).await?.contains(&lost));
+    assert!(bucket_of(&primary)?.list("nodes/retired-", None).await.is_empty());
     Ok(())
 }
 

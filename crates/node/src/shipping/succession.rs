@@ -22,6 +22,8 @@ use crate::{
     rpc::shipping::has_format_15,
 };
 
+/// A long backlog is read only in part, since the primary's commits are being lost meanwhile.
+const CHECK_PATIENCE: Duration = Duration::from_secs(2);
 const LOOK_FOR_RIVAL_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,8 +123,11 @@ impl Succession<'_> {
         found
     }
 
-    /// Makes the target the source's one successor, unless another is.
+    /// Makes the target the source's one successor, unless another is. One that could never apply its windows must stop nobody.
     pub async fn claim(&self) -> Result<(), BackupError> {
+        if let Some(windows) = self.target.windows().await? {
+            self.host.timeout(CHECK_PATIENCE, windows.check()).await.transpose()?;
+        }
         let ours = self.ours().await;
         let named = if has_format_15() { ours.claim(self.source).await? } else { ours.clone() };
         if named.is(&ours) { Ok(()) } else { Err(BackupError::Beaten(named.place)) }

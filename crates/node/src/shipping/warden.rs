@@ -2,7 +2,7 @@
 //!
 //! The first in line of each looks at the other's bucket every few seconds, with its own keys. Nothing waits for that, and a bucket
 //! that is out or refuses costs one request each time. It acts only if both buckets hold the same [`Pairing`], and that names its
-//! own place, so a copy of either bucket stops nobody.
+//! own bucket, so a copy of either bucket stops nobody.
 
 use std::{
     collections::BTreeMap,
@@ -11,7 +11,7 @@ use std::{
 };
 
 use bucket::{Bucket, FORMAT_KEY, Store, envelope};
-use futures::future::{OptionFuture, join_all};
+use futures::future::{OptionFuture, join, join_all};
 use host::Host;
 use parking_lot::Mutex;
 use protocol::{
@@ -30,6 +30,7 @@ use crate::{
 const LOOK_EVERY: Duration = Duration::from_secs(3);
 /// For the other bucket's first answer, which may need a connection and keys.
 const KNOCK_PATIENCE: Duration = Duration::from_secs(3);
+const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 /// For one try, which the next takes up again.
 const PATIENCE: Duration = Duration::from_secs(20);
 
@@ -52,6 +53,17 @@ pub async fn knock(host: &Host, store: Arc<dyn Store>) -> Result<Bucket, String>
         return Err("it is in a newer format".into());
     }
     Ok(Bucket::new(host.clone(), store))
+}
+
+/// Whether the bucket that a pairing has for ours answers, and is another. Ours is then a copy of the same name on another server.
+pub async fn is_a_copy(host: &Host, ours: &Bucket, paired: Arc<dyn Store>) -> bool {
+    let name = format!("{:016x}", host.random());
+    let key = format!("{}/probe/{name}", bucket::spread(&name));
+    ours.put(&key, envelope::wrap(&())).await;
+    let found =
+        host.timeout(PROBE_PATIENCE, join(paired.get(FORMAT_KEY, None), paired.get(&key, None))).await;
+    ours.delete(vec![key]).await;
+    matches!(found, Some((Ok(Some(_)), Ok(None))))
 }
 
 /// With whether we have said that it is out of reach.
@@ -125,6 +137,11 @@ impl Warden {
         bucket.ok()
     }
 
+    async fn is_a_copy_of(&self, paired: &Address) -> bool {
+        let Ok(paired) = (self.reach.open)(paired) else { return false };
+        is_a_copy(&self.shared.host, &self.shared.bucket, paired).await
+    }
+
     async fn look_at_primary(&self) -> Result<bool, BackupError> {
         let Shared { host, bucket, alarms, .. } = &*self.shared;
         let is_promoted = !self.shared.is_standby();
@@ -150,7 +167,7 @@ impl Warden {
         }
         let succession = Succession { host, source, target, place };
         if is_promoted && let Some(moment) = target.promoted_as_of().await? {
-            return succession.conclude(moment).await;
+            return Ok(self.is_a_copy_of(&pairing.standby).await || succession.conclude(moment).await?);
         }
         match succession.heed_successor().await {
             Ok(()) | Err(BackupError::Beaten(_)) => Ok(false),
@@ -175,6 +192,9 @@ impl Warden {
         let Ok(Some(moment)) = target.promoted_as_of().await else { return Ok(false) };
         if Pairing::of_standby(bucket).await?.is_none_or(|it| it.id != pairing.id) {
             return Ok(false);
+        }
+        if self.is_a_copy_of(&pairing.primary).await {
+            return Ok(true);
         }
         match (Succession { host, source, target, place }).conclude(moment).await {
             Err(BackupError::Beaten(_)) => Ok(false),
