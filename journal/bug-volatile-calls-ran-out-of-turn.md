@@ -38,17 +38,24 @@ Calls that we make ahead of PostgreSQL go into a *strand* of their own. Those th
 - `MERGE` dropped the order of its source, and so did a query with an `EXISTS` beside a volatile subquery.
 - SQLite applied a subquery's `LIMIT` after its reader's `ORDER BY`, if the subquery had none of its own. That needs no function at all.
 
+## What a second independent test found
+
+- A function that was taken for `STABLE` beneath `ROLLUP` was never called if nothing read its column. Such an output is now always worked out, so a write is refused.
+- A set in the select list is made before the sort, and PostgreSQL makes it after. Its calls now run ahead, so one that writes is refused under a `LIMIT`. Your own set-returning function is refused beside a sorted `DISTINCT ON`, as a built-in one is.
+- PostgreSQL does not look into a subquery for calls that should wait for the sort, and now we do not either.
+- Our first fix refused `currval` beside `ROLLUP`, and a function that only reads beside `unnest` or before `IN`. Those are answered again.
+
 ## What we tried, and what we left
 
 We first meant to give the whole plan one class, as before. Then one joined call of a function that only computes would have had every other call refused, so the class is each function's.
 
-PostgreSQL calls an output once more than there are rows, beside a bare set-returning function. We refuse a function that writes there.
+PostgreSQL calls an output once more than there are rows, beside a bare set-returning function. We refuse a function that writes there, if the set is a built-in's. Beside one of your own it is still called once for each row.
 
 The watch on loops stays, as do those for `BEFORE` triggers (`stored/lead.rs`) and for the parts of a `WITH` that writes. They cover triggers, which no plan lists.
 
 Extra or missing calls of `nextval` still only leave gaps. A joined subquery still makes each of its rows once, though PostgreSQL's plan may skip it if the other side is empty.
 
-**Cost.** Some statements that ran now get 0A000, such as an `UPDATE ... FROM` whose subquery calls an unmarked function that reads the table being changed. PostgreSQL's answer to most of those depends on its plan. Declaring the function `STABLE` lets them run.
+**Cost.** Some statements that ran now get 0A000, such as an `UPDATE ... FROM` whose subquery calls an unmarked function that reads the table being changed. PostgreSQL's answer to most of those depends on its plan. The rule goes by whole tables, so it also refuses where a function reads one column and the statement changes another. That can be a policy's function, beneath an `ORDER BY` of an indexed column. Declaring the function `STABLE` lets them run.
 A plan whose calls are all in turn has nothing to check as it runs.
 
 **Test.** `answers/turns.rs` crosses places, kinds of call and readers, with and without PL/pgSQL, and puts places in places by seed. It compares the stored rows and a log of the calls with PostgreSQL's. A function that only computes may never be refused, nor may a plain `INSERT` from a usual place. `cases/turns.sql` has the forms above.

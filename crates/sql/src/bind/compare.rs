@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     catalog::{Part, Relation},
-    plan::{Construct, Direct, Slot, Sure},
+    plan::{Construct, Direct, Slot},
     sqlite::{estimates, names},
     syntax::{self, refuse},
 };
@@ -305,7 +305,7 @@ impl Binder<'_> {
 
     /// PostgreSQL may work out what it compares with a subquery's rows once for each of them.
     fn doubt_operand(&mut self, first_site: usize) {
-        self.sites.doubt(self.sites.since(first_site), Sure::None);
+        self.sites.doubt_number(self.sites.since(first_site));
     }
 
     fn in_subquery(&mut self, operand: Vec<Typed>, query: &ast::Query, negated: bool) -> Result<Typed> {

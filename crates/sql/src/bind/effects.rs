@@ -46,9 +46,19 @@ impl Binder<'_> {
             // Those are the arguments of its aggregates. Other outputs wait until the rows are sorted.
             self.sites.catch_up(if is_sorted { outputs.clone() } else { 0..0 });
         }
+        // PostgreSQL makes the sets of a select list after it has sorted, and we do before.
+        let calls = self.scope().generators.iter().flat_map(|(_, calls)| calls);
+        if !order.is_empty() && calls.into_iter().any(|it| it.contains(names::STORED_VOLATILE)) {
+            self.sites.run_ahead(outputs.clone());
+        }
         if !outputs.is_empty() {
             self.sites.set_apart(from.start);
         }
+    }
+
+    /// Whether the select list at hand had a call of the database's own that gives a set, which has been moved to its FROM.
+    pub(super) fn lists_own_set(&self) -> bool {
+        self.scopes.last().is_some_and(|scope| scope.names.relations.iter().any(|it| it.name == "the set"))
     }
 
     /// For the calls beneath a sort. They all come first, unless the rows may have the order of one of its `keys` already, and
@@ -72,7 +82,7 @@ impl Binder<'_> {
         });
         for range in beneath.iter().cloned() {
             match () {
-                _ if is_sorted => self.sites.run_ahead(range),
+                _ if is_sorted || !keys.is_empty() && self.lists_own_set() => self.sites.run_ahead(range),
                 _ if is_indexed => self.sites.shuffle(range),
                 _ if is_indexed_within => self.sites.come_first_if_apart(range),
                 _ => self.sites.come_first(range),

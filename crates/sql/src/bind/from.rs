@@ -595,7 +595,17 @@ impl Binder<'_> {
         is_lateral: bool,
         joining: &mut Joining,
     ) -> Source {
-        if !is_one_select || query.volatility.is_volatile() || (is_lateral && query.only_names_values()) {
+        if query.calls_volatile_code() && !query.volatility.is_volatile() {
+            // Its function is taken for STABLE, so a recursion may join it.
+            let (joined_draws, query) =
+                (self.joined_draws, Query { volatility: Volatility::Volatile, ..query });
+            let source = self.query_source(query, is_lateral, joining);
+            self.joined_draws = joined_draws;
+            return source;
+        } else if !is_one_select
+            || query.volatility.is_volatile()
+            || (is_lateral && query.only_names_values())
+        {
             return self.query_source(query, is_lateral, joining);
         }
         let guard =

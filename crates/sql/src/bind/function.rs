@@ -418,7 +418,6 @@ impl Binder<'_> {
             // Taking such a lock early, or for a row too many, can only make others wait.
             true if name.starts_with("pg_advisory_xact_lock") => Volatility::Volatile,
             true => Volatility::Effectful,
-            false if recalls && is_output && !self.scope().names.relations.is_empty() => Volatility::Volatile,
             false => Volatility::Stable,
         };
         match name {

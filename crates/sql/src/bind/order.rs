@@ -9,6 +9,7 @@ use super::{
 };
 use crate::{
     plan::Direct,
+    sqlite::names,
     syntax::{self, refuse},
 };
 
@@ -86,6 +87,37 @@ pub fn order_clause(keys: &[SortKey]) -> String {
     }
 }
 
+/// Whether PostgreSQL works an output out only after sorting. It does not look into a subquery for volatile calls, but puts one
+/// off for its cost if the query `is_limited`.
+fn waits_for_sort(output: &Typed, is_limited: bool) -> bool {
+    let is_volatile = output.volatility.is_volatile();
+    if is_volatile && is_limited {
+        return true;
+    } else if !is_volatile && !output.sql.contains(names::BUILTIN_VOLATILE) {
+        return false;
+    }
+    let own = without_subqueries(&output.sql);
+    let calls = |any: &[&str]| any.iter().any(|name| own.contains(name));
+    match is_volatile {
+        true => calls(&[names::STORED_VOLATILE, names::BUILTIN_VOLATILE, names::CALL_VOLATILE]),
+        false => calls(&["'currval'", "'lastval'"]),
+    }
+}
+
+fn without_subqueries(sql: &str) -> String {
+    account::charge(sql.len() / super::SQL_BYTES_PER_STEP);
+    let mut depth = 0;
+    let is_outside = |&(at, letter): &(usize, char)| {
+        match letter {
+            '(' if depth > 0 || sql[at..].starts_with("(SELECT ") => depth += 1,
+            ')' if depth > 0 => depth -= 1,
+            _ => {}
+        }
+        depth == 0
+    };
+    sql.char_indices().filter(is_outside).map(|(_, letter)| letter).collect()
+}
+
 fn draws_out_of_order() -> SqlError {
     SqlError::unsupported(
         "this use of a volatile function in a query that sorts",
@@ -104,7 +136,7 @@ impl Binder<'_> {
     ) -> Result<Query> {
         let is_key =
             |at: usize| query.distinct || order.iter().chain(&distinct_on).any(|key| key.output == Some(at));
-        let is_late = |at: &usize| query.outputs[*at].value.volatility.is_volatile() && !is_key(*at);
+        let is_late = |at: &usize| !is_key(*at) && waits_for_sort(&query.outputs[*at].value, is_limited);
         let late = Vec::from_iter((0..query.outputs.len()).filter(is_late));
         let has_effects = |&at: &usize| query.outputs[at].value.volatility == Volatility::Effectful;
         // PostgreSQL makes such calls for the rows in their sorted order, and SQLite would as it finds them.
@@ -119,6 +151,7 @@ impl Binder<'_> {
                 }
             }
             // SQLite keeps this order, because the query is limited, or `wrap` makes it so.
+            query.volatility = query.volatility.max(Volatility::Volatile);
             let sort = |binder: &mut Self, mut query: Query| {
                 if !distinct_on.is_empty() {
                     return binder.first_of_each(query, distinct_on, order);

@@ -99,6 +99,12 @@ impl Query {
             && self.outputs.iter().all(is_cheap)
     }
 
+    /// Whether an output calls a VOLATILE function, even one that is taken for STABLE. It must then be worked out though it is not
+    /// read, or we would never learn that it writes.
+    pub fn calls_volatile_code(&self) -> bool {
+        self.outputs.iter().any(|field| field.value.sql.contains(crate::sqlite::names::STORED_VOLATILE))
+    }
+
     /// Whether it is a bare select list that can be worked out without SQLite.
     pub fn is_direct(&self) -> bool {
         self.rest.is_empty() && !self.closed && self.outputs.iter().all(|field| field.value.direct.is_some())

@@ -16,7 +16,6 @@ use super::{
 };
 use crate::{
     catalog::{Id, Table},
-    plan::Sure,
     sqlite::names,
     syntax::{self, refuse, refuse_any},
 };
@@ -171,10 +170,12 @@ impl Binder<'_> {
             self.volatility = Volatility::Effectful;
         }
         if self.scope().generators.is_some()
-            && outputs.iter().any(|it| it.value.sql.contains(names::STORED_VOLATILE))
+            && outputs
+                .iter()
+                .any(|it| it.value.volatility.is_volatile() && it.value.sql.contains(names::STORED_VOLATILE))
             && only_lists_sets(select.outputs)
         {
-            self.sites.doubt(output_sites.clone(), Sure::None);
+            self.sites.doubt_number(output_sites.clone());
         }
         let mut outputs_aggregate = self.scope().aggregated;
         self.scope().aggregated |= windows_aggregate;
@@ -225,6 +226,10 @@ impl Binder<'_> {
                 Vec::from_iter(keys.chain(outputs.iter().filter(|_| distinct).map(|it| &it.value.sql)));
             self.place_calls(&sites, groups.as_deref(), &keys);
         }
+        refuse_any(&[(
+            !distinct_on.is_empty() && !order.is_empty() && self.lists_own_set(),
+            "a set-returning function beside DISTINCT ON",
+        )])?;
         let is_limited = self.joins.is_limited;
         if !self.joins.left_ons.is_empty() && self.scope().generators.is_none() {
             let keys = order.iter().chain(&distinct_on).map(|key| &key.value.sql);

@@ -240,6 +240,11 @@ impl Sites {
         });
     }
 
+    /// They come in their turn, but PostgreSQL may make each more than once.
+    pub fn doubt_number(&mut self, range: Range<usize>) {
+        self.each(range, |site| site.sure = site.sure.max(Sure::None));
+    }
+
     /// Neither the order nor, beyond `sure`, the number of these calls is known.
     pub fn doubt(&mut self, range: Range<usize>, sure: Sure) {
         for at in range {

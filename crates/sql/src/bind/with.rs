@@ -272,17 +272,15 @@ impl Binder<'_> {
                     let fields = &mut self.common_tables.last_mut().expect("it was declared above").fields;
                     fields.iter_mut().zip(behind).for_each(|(field, behind)| field.behind = behind);
                 }
-                if is_one_select(member.query.body)?
-                    && !member.is_materialized
-                    && !query.volatility.is_volatile()
-                {
+                let is_whole = member.is_materialized || query.calls_volatile_code();
+                if is_one_select(member.query.body)? && !is_whole && !query.volatility.is_volatile() {
                     let declared = self.common_tables.last_mut().expect("it was declared above");
                     (declared.keys, declared.narrowings) = (query.keys.take(), Some(Vec::new()));
                     query.mark_outputs(number);
                 }
                 let has_calls = query.volatility.is_volatile() && self.sites.len() > first_site;
                 streamed = (has_calls && member.is_read_alone).then_some(query.volatility);
-                (if streamed.is_some() { query.fenced_sql() } else { query.sql() }, member.is_materialized)
+                (if streamed.is_some() { query.fenced_sql() } else { query.sql() }, is_whole)
             }
         };
         let is_correlated = self.references() > references;

@@ -295,3 +295,23 @@ SELECT E'\x41g\1010\u0042\b\f\"\x4'
 CREATE TABLE t (id int PRIMARY KEY, net numeric, tax numeric, word text); INSERT INTO t VALUES (1, 10.0, 9, 'b'), (2, NULL, 1.50, 'A')
 SELECT id, part, cents FROM t, LATERAL (VALUES (word, net), ('tax', tax)) v (part, cents) ORDER BY cents, 1
 SELECT id, (SELECT max(n) FROM (VALUES (net), (tax)) v (n)) FROM t
+
+## Calls beside sets, grouping sets and subqueries (connected to it)
+CREATE TABLE bills (id int PRIMARY KEY, region int, due int); INSERT INTO bills SELECT n, n % 3, 7 - n FROM generate_series(1, 6) n
+CREATE TABLE charges (bill int); CREATE TABLE members (team bigint, who int); INSERT INTO members VALUES (7, 0); CREATE SEQUENCE run
+CREATE FUNCTION charged(b int) RETURNS int LANGUAGE sql AS 'INSERT INTO charges VALUES (b) RETURNING bill'
+CREATE FUNCTION receipts(b int) RETURNS SETOF int LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT charged(b); END'
+CREATE FUNCTION twice(b int) RETURNS SETOF int LANGUAGE plpgsql AS 'BEGIN RETURN NEXT b; RETURN NEXT -b; END'
+CREATE FUNCTION headcount() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM members); END'
+? WITH done AS (SELECT region, charged(id) FROM bills) SELECT region, count(*) FROM done GROUP BY ROLLUP (region)
+? SELECT region, count(*) FROM (SELECT region, charged(id) FROM bills) done GROUP BY ROLLUP (region)
+? SELECT receipts(id) FROM bills ORDER BY due LIMIT 2
+? SELECT unnest(ARRAY[charged(id)]) FROM bills ORDER BY due LIMIT 2
+? SELECT DISTINCT ON (region) twice(id) FROM bills ORDER BY region, due
+INSERT INTO members SELECT (SELECT charged(1)), unnest(ARRAY[1, 2]) RETURNING *
+INSERT INTO members SELECT headcount(), unnest(ARRAY[1, 2]) RETURNING *
+INSERT INTO members SELECT (SELECT headcount() + id * 100), id FROM bills ORDER BY due RETURNING *
+INSERT INTO members SELECT DISTINCT ON (region) (SELECT charged(id)), id FROM bills ORDER BY region, due RETURNING *
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT id FROM r JOIN (SELECT id, headcount() AS heads FROM bills) b ON id = n + 1 AND heads > 0) TABLE r
+DO $$ BEGIN PERFORM nextval('run'); INSERT INTO members SELECT currval('run'), region FROM bills GROUP BY ROLLUP (region); END $$
+TABLE charges
