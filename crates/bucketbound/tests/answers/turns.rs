@@ -209,3 +209,42 @@ async fn so_it_does_for_a_place_in_another() -> Result<()> {
     };
     compare(&[TABLES, CODE], (first..first + setting("QUERIES", 3000)).filter_map(draw).collect()).await
 }
+
+/// Panics unless these are answered as in PostgreSQL.
+async fn expect_the_same(statements: &[&str]) {
+    let servers = Servers::start().await.unwrap();
+    let mut pair = servers.in_new_databases(0).await.unwrap();
+    pair.compare_script(0, &[[TABLES, CODE].join(";")]).await.unwrap();
+    pair.compare_script(0, &Vec::from_iter(statements.iter().map(|it| it.to_string()))).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "called in a join or ahead of its rows")]
+async fn known_bug_a_function_that_reads_another_column_is_refused() {
+    expect_the_same(&[
+        "CREATE FUNCTION is_known(n int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN n IN (SELECT id FROM src); END'",
+        "UPDATE src SET x = y FROM (VALUES (1, 5), (2, 7)) v (n, y) WHERE id = n AND is_known(n)",
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "beside ALL, ANY or a set")]
+async fn known_bug_a_function_that_only_draws_is_refused_beside_a_set() {
+    expect_the_same(&[
+        "CREATE FUNCTION next_id() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN nextval('s'); END $$",
+        "INSERT INTO t SELECT unnest(ARRAY[1, 2]), next_id()",
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "real '39'")]
+async fn known_bug_a_call_beside_an_own_set_is_made_less_often() {
+    expect_the_same(&[
+        "CREATE FUNCTION twice(n int) RETURNS SETOF int LANGUAGE plpgsql AS 'BEGIN RETURN NEXT n; RETURN NEXT -n; END'",
+        "SELECT writes(id), twice(id) FROM src",
+        "SELECT count(*) FROM log",
+    ])
+    .await;
+}
