@@ -233,6 +233,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A claim through a join conflicted, and other claims stored wrong bills](bug-a-claim-through-a-join-conflicts.md) | open |
 | committing | [A payment was refused for 20 s beside large transactions](bug-a-payment-kept-depending-on-aborted-ones.md) | open |
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
+| committing | [A rerun after a setval keeps an earlier id](bug-a-rerun-after-a-setval-keeps-an-earlier-id.md) | open |
 | committing | [Locks missed rows, and waits for them failed](bug-locks-missed-rows-and-waits-failed.md) | open |
 | committing | [Refusals and delays that came with other fixes](bug-new-refusals-after-fixes.md) | open |
 | committing | [Readers that write elsewhere halve a writer's commits](bug-readers-halve-a-writers-commits.md) | open |
@@ -256,6 +257,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A vanished client kept its locks for a quarter of an hour](bug-a-vanished-client-kept-its-locks.md) | open |
 | sessions | [An advisory key cannot be taken in both ways](bug-an-advisory-key-is-taken-in-two-ways.md) | open |
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
+| security | [A merchant's code reached hidden rows by ways that the list of suspects lacked](bug-a-merchants-code-had-ways-that-no-list-named.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
 | testing | [Finds of the last check that were not traced](bug-untraced-finds-of-the-last-check.md) | open |
 
@@ -297,6 +299,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [First locks jammed the busiest databases](bug-first-locks-jammed-the-busiest-databases.md) | fixed |
 | committing | [Ids do not follow an upsert, or an UPDATE in a WITH](bug-ids-do-not-follow-an-upsert-or-a-with.md) | fixed |
 | committing | [The fixes for refused workers let a replay miss free rows](bug-looser-replays-missed-free-rows.md) | fixed |
+| committing | [Three faults in the fixes for ids and joins](bug-new-ids-left-old-ones-behind.md) | fixed |
 | committing | [Losing the only copy of a decision undid a payment, or halved it](bug-one-copy-of-a-decision-was-not-enough.md) | fixed |
 | committing | [Payments missed every deadline beside a node that was a little slow](bug-payments-miss-their-deadline-beside-a-slow-node.md) | fixed |
 | committing | [Payments that draw a serial id all but stopped](bug-payments-that-draw-ids-all-but-stopped.md) | fixed |
@@ -420,6 +423,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [A quiet merchant's slot was lost under a consumer that had every change](bug-a-quiet-merchants-slot-was-lost.md) | fixed |
 | history | [A refused drop removed a slot of the fleet](bug-a-refused-drop-removed-a-slot.md) | fixed |
 | history | [A renamed publication's subscriber skipped changes](bug-a-renamed-publication-skipped-changes.md) | fixed |
+| history | [At a standby, an owner that had been replaced answered with old rows](bug-a-replaced-owner-answered-at-a-standby.md) | fixed |
 | history | [A restored cluster deleted its own pages](bug-a-restored-cluster-deleted-its-pages.md) | fixed |
 | history | [A slot outlived its database](bug-a-slot-outlived-its-database.md) | fixed |
 | history | [A slot stayed active for an idle session](bug-a-slot-stayed-active-for-an-idle-session.md) | fixed |
@@ -484,6 +488,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A function's cursor replaces an open one of its name](bug-a-functions-cursor-replaces-its-namesake.md) | fixed |
 | sql | [A function with `SET search_path` used the wrong table](bug-a-functions-path-found-the-wrong-table.md) | fixed |
 | sql | [A pattern's group was filled where PostgreSQL leaves it out, or from another round](bug-a-group-was-filled-that-postgres-leaves-out.md) | fixed |
+| sql | [A hidden table was printed without its schema](bug-a-hidden-table-was-printed-without-its-schema.md) | fixed |
 | sql | [A join dropped a sorted subquery's order](bug-a-join-dropped-a-subquerys-order.md) | fixed |
 | sql | [An ordinary join killed its node](bug-a-join-killed-its-node.md) | fixed |
 | sql | [A foreign key to a partitioned table blamed sound rows](bug-a-key-to-a-partitioned-table-blamed-sound-rows.md) | fixed |
@@ -516,6 +521,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A sequence that was read as a table missed what others had drawn](bug-a-sequence-was-read-as-of-the-snapshot.md) | fixed |
 | sql | [A `setval` could take effect after its 40001](bug-a-setval-landed-after-its-refusal.md) | fixed |
 | sql | [A table of the search path's second database was "not visible"](bug-a-shared-table-was-not-visible.md) | fixed |
+| sql | [A starred argument became a column](bug-a-starred-argument-became-a-column.md) | fixed |
 | sql | [A panic in one statement stopped the node, and then each next owner](bug-a-statement-stops-the-node.md) | fixed |
 | sql | [A stopped logarithm never ended](bug-a-stopped-logarithm-never-ended.md) | fixed |
 | sql | [A stored definition changed its meaning, by the search path or after a rename](bug-a-stored-definition-changed-its-meaning.md) | fixed |
@@ -681,6 +687,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [A role paid for the platform's work on a database of its name](bug-a-role-paid-for-a-database-of-its-name.md) | fixed |
 | security | [An open session kept a revoked group](bug-a-session-kept-a-revoked-group.md) | fixed |
 | security | [A slot passed to a dropped role's namesake](bug-a-slot-passed-to-a-namesake.md) | fixed |
+| security | [A standby checked one moment's rows against another moment's roles](bug-a-standby-mixed-roles-and-rows-of-two-moments.md) | fixed |
 | security | [A statement that read no table escaped its database's limits](bug-a-statement-without-tables-escaped-its-limits.md) | fixed |
 | security | [A supplied verifier can show that its role exists](bug-a-supplied-verifier-shows-its-role.md) | fixed |
 | security | [An export held temporary tables, and rows that never committed](bug-an-export-held-other-sessions-rows.md) | fixed |
