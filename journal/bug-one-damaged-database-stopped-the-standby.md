@@ -32,6 +32,8 @@ At first the shipper put a gap before such a database's image. A storm found a s
 
 A copy of over 32 MiB that is not half sent in 4 s is left out in the same way, but only while it has not changed, so no payment loses a half to it. Pieces start one at a time and double: what has been handed to a narrow link cannot be called back.
 
+A second test, also by a model, found that a small, busy database never came back. To save appends, the applier passed over whatever came before a change, and so over an image of one piece. No story had written to a database while it was being sent.
+
 ## Cost
 
 - A forced promotion can now hold a database that is unreadable, and the other halves of a damaged one's payments. Before, it lost everybody's commits from the damage on.

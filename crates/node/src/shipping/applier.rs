@@ -117,7 +117,9 @@ impl Applier {
         let mut why = None;
         for (index, change) in run.iter().enumerate() {
             let tip = shard.tip(self.host.now())?;
+            // Of several changes in a row, the stand-in needs only the last one's stamp.
             let is_passed_over = is_left_out(&tip)
+                && matches!(change.follows, Follows::Change(_))
                 && run.get(index + 1).is_some_and(|next| matches!(next.follows, Follows::Change(_)));
             let is_due = !is_passed_over && !change.is_in(&tip);
             drop(tip);

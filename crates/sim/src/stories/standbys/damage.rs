@@ -174,8 +174,20 @@ pub async fn a_damaged_standby_is_mended(cluster: &Cluster) -> Step {
         cluster.insist(&format!("UPDATE frail.t SET v = 'paid' WHERE n = {}", 1 + 70 * n)).await?;
         cluster.sleep(secs(1)).await;
     }
-    let digest = cluster.insist(DIGEST).await?;
-    let moment = on_a_narrow_link(standby, regions.hand_over(&Tool::start(cluster, SLEEPER))).await?;
+    let (digest, tool) = (cluster.insist(DIGEST).await?, Tool::start(cluster, SLEEPER));
+    // Each window then has a change of it, which leaves its digest as it is.
+    let is_busy = regions.part_bytes > 16 * PAGE_SIZE && dice.chance(0.7);
+    let keep_writing = async {
+        loop {
+            cluster.ask(0, "UPDATE frail.t SET n = n + 1 WHERE n >= 600").await.ok();
+            cluster.sleep(millis(100)).await;
+        }
+    };
+    let moment = tokio::select! {
+        biased;
+        moment = on_a_narrow_link(standby, regions.hand_over(&tool)) => moment?,
+        never = keep_writing, if is_busy => never,
+    };
     restart(standby).await;
     regions.compare(moment).await?;
     if standby.insist(DIGEST).await? != digest || !regions.lacks().await.is_empty() {
