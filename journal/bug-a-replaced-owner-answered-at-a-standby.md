@@ -10,4 +10,4 @@ At a standby an owner now shows that its log is unsealed, the first time that it
 
 **Cost.** At a standby, a node's first reads after each new mark take one more round trip.
 
-The story is `a_standbys_owner_is_replaced_before_a_window`. It does not yet fail without the fix, so the rule has no mistake.
+The story is `a_standbys_owner_is_replaced_before_a_window`, and the mistake `a-standby-trusts-its-stored-clock`.

@@ -177,7 +177,7 @@ pub async fn a_standbys_owner_is_replaced_before_a_window(cluster: &Cluster) -> 
     let hold = |later| {
         standby.traps.stall(Point::before(Verb::Create, format!("{WINDOWS}{}", u64::MAX - newest - later)))
     };
-    let (first, second) = (hold(3), hold(4));
+    let (first, second, _third) = (hold(3), hold(4), hold(5));
     while cluster.world.timeout(millis(10), first.sprung()).await.is_none() {
         cluster.insist("UPDATE shop.t SET v = md5(v) WHERE n = 1").await?;
     }
