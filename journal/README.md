@@ -826,6 +826,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | speed | [The map and plain requests, beside 0.2.0](the-map-and-plain-requests-beside-the-release.md) | done |
 | speed | [What the fixes at the edges cost the month-end run](what-the-edge-fixes-cost.md) | done |
 | speed | [What the fixes since a3d88760 cost](what-the-fixes-cost.md) | done |
+| speed | [What the fixes of format 15 cost the month-end](what-the-fixes-of-format-15-cost.md) | done |
 | speed | [Where the time goes at the full size](where-the-time-goes.md) | done |
 | testing | [One storm crosses packs, copies, cancels, closing, damage and a short retention](a-storm-of-everything-that-deletes.md) | done |
 | testing | [Bugs found by the fault tests](bugs-found.md) | done |
@@ -854,6 +855,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | testing | [A second reading of the translator's fixes](second-reading-the-translator.md) | done |
 | testing | [A second reading of the fixes for `BETWEEN`, ordered aggregates and numbers that name a merchant](second-reading-three-slips.md) | done |
 | testing | [A second reading of the fixes for time, narrow links and restarts](second-reading-time-and-restarts.md) | done |
+| testing | [Tests that had followed the code](tests-that-had-followed-the-code.md) | done |
 | testing | [Tests that passed by luck](tests-that-passed-by-luck.md) | done |
 | testing | [The audit, after the protocol changed](the-audit-after-the-new-protocol.md) | done |
 | testing | [The check after format 11](the-check-after-format-11.md) | done |
