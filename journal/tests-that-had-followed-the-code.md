@@ -24,4 +24,4 @@ And two have become weaker since. `chaos --standby --force` excuses availability
 
 ## Not done
 
-The tests on real clocks have not been run many times beside a busy machine. In one such run `code_that_locks_first...` failed with "owner has stopped answering", and that was not traced. Nor were the two old failures of `nodes_agree_again_after_a_mishap_of_the_map` and `a_racing_clock_does_not_flood_a_bucket_of_100_requests_a_second`.
+The tests on real clocks have not been run many times beside a busy machine. In one such run `code_that_locks_first_commits_what_it_does_in_postgres` failed with "owner has stopped answering", and that was not traced. Nor were the two old failures of `nodes_agree_again_after_a_mishap_of_the_map` and `a_racing_clock_does_not_flood_a_bucket_of_100_requests_a_second`.
