@@ -13,3 +13,5 @@ By its rule 8 of 25 had no cycle, and with every UPDATE counted, 2. We did not t
 
 **Two whole payments again had no answer in 50 s.** Each changes five rows in five or three databases. Their waits spanned a pause of one node for 20 s, and two other faults. Open transactions there hold their rows for up to 6 s while their clients think.
 Others of that size committed after 36 to 49 s, and the slowest hundredth of all payments took over 20 s. So we take it for queueing at one row after another, and not for a hang, but have not shown that.
+
+A second run, with a dev build of 8ff18386 on a quieter machine, failed in the same two ways. By the checker's own rule 12 of 46 deadlocks had no cycle, and we did not count again with every UPDATE. Two requests had no answer in 50 s. It reported no other broken promise in 2,080 commits under 14 faults.
