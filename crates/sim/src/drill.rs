@@ -14,8 +14,8 @@ use host::Instant;
 use node::NodeStatus;
 
 use crate::{
-    Cluster, Weather, millis,
-    sickness::{starve, stutter},
+    Cluster, Weather, millis, secs,
+    sickness::{halve, starve, stutter, wander},
 };
 
 pub const LIMIT: Duration = millis(250);
@@ -49,6 +49,15 @@ pub struct Drill {
     /// Nodes that lose a third of their time, in stalls of up to half a second. Owners come first
     #[arg(long, default_value_t = 0, value_name = "NODES")]
     starved: usize,
+    /// Every node loses 2, 15 or 43% of its time, and draws that share again about once in so many seconds
+    #[arg(long, value_name = "SECONDS")]
+    wander: Option<u64>,
+    /// The longest of those stalls
+    #[arg(long, default_value_t = 100, requires = "wander", value_name = "MILLIS")]
+    longest_stall: u64,
+    /// Whoever owns one of so many busiest merchants as the measuring begins loses half of its time, in stalls of 10 to 40 ms
+    #[arg(long, default_value_t = 0, value_name = "MERCHANTS")]
+    halved: usize,
     /// Requests to the bucket that get 503
     #[arg(long, default_value_t = 0, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(..100))]
     throttled: u8,
@@ -78,7 +87,17 @@ impl Drill {
         let mut starved = Vec::from_iter(cluster.machines().filter(|&node| Some(node) != victim));
         starved.sort_by_key(|&node| cluster.role(node).is_some_and(|it| it.is_spare));
         let starved = starved.into_iter().take(self.starved);
-        join!(join_all(starved.map(|node| starve(cluster, node, lasts))), self.harm(cluster, victim, lasts));
+        let wandering = cluster.machines().filter_map(|node| {
+            Some(wander(cluster, node, secs(self.wander?), millis(self.longest_stall), lasts))
+        });
+        let halved =
+            BTreeSet::from_iter((0..self.halved).filter_map(|it| cluster.owner_of(&format!("m{it}"))));
+        join!(
+            join_all(starved.map(|node| starve(cluster, node, lasts))),
+            join_all(wandering),
+            join_all(halved.into_iter().map(|node| halve(cluster, node, lasts))),
+            self.harm(cluster, victim, lasts)
+        );
     }
 
     async fn harm(&self, cluster: &Cluster, victim: Option<usize>, lasts: Duration) {

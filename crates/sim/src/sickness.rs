@@ -155,10 +155,37 @@ pub async fn starve(cluster: &Cluster, node: usize, lasts: Duration) {
     while cluster.world.now() < ends {
         cluster.sleep(cluster.dice.up_to(millis(100))).await;
         let rarity = 10_000.0 / cluster.dice.within(1..10_000) as f64;
-        cluster.process(node, |it| it.pause());
-        cluster.sleep(millis(5).mul_f64(rarity.powf(0.9)).min(millis(500))).await;
-        cluster.process(node, |it| it.resume());
+        stall(cluster, node, millis(5).mul_f64(rarity.powf(0.9)).min(millis(500))).await;
     }
+}
+
+/// Withholds 2, 15 or 43% of a node's time in stalls of 4 ms to `longest`, and draws that share again about once in `every`.
+pub async fn wander(cluster: &Cluster, node: usize, every: Duration, longest: Duration, lasts: Duration) {
+    let (ends, mut changes, mut lost) = (cluster.world.now() + lasts, cluster.world.now(), 0.0);
+    while cluster.world.now() < ends {
+        if cluster.world.now() >= changes {
+            lost = cluster.dice.pick(&[0.02, 0.15, 0.43]);
+            changes = cluster.world.now() + cluster.dice.up_to(2 * every);
+        }
+        let rarity = 10_000.0 / cluster.dice.within(1..10_000) as f64;
+        stall(cluster, node, millis(4).mul_f64(rarity.powf(0.7)).min(longest)).await;
+        cluster.sleep(cluster.dice.up_to(millis(20).mul_f64((1.0 - lost) / lost))).await;
+    }
+}
+
+/// Withholds half of a node's time, in stalls of 10 to 40 ms.
+pub async fn halve(cluster: &Cluster, node: usize, lasts: Duration) {
+    let (ends, spell) = (cluster.world.now() + lasts, || millis(10) + cluster.dice.up_to(millis(30)));
+    while cluster.world.now() < ends {
+        stall(cluster, node, spell()).await;
+        cluster.sleep(spell()).await;
+    }
+}
+
+async fn stall(cluster: &Cluster, node: usize, lasts: Duration) {
+    cluster.process(node, |it| it.pause());
+    cluster.sleep(lasts).await;
+    cluster.process(node, |it| it.resume());
 }
 
 /// As [`stutter`], but its clock stops with it.

@@ -8,7 +8,8 @@ use mistakes::{Mistake, Patched};
 const USAGE: &str = "usage: cargo run -p mistakes -- COMMAND
 
   list                 Every mistake, and the story or test that catches it
-  check                Check that every edit applies, and that the result compiles
+  apply                Check that every edit applies
+  check                And that the result compiles
   build                Build the simulator with the mistakes in it
   catch [NAME...]      Check that these mistakes, or all, are caught
   run NAME [ARG...]    Run the simulator with one mistake, and arguments such as --seed 7";
@@ -26,6 +27,7 @@ fn run() -> Result<ExitCode> {
     let mut all = mistakes::all()?;
     match args[..] {
         ["list"] => all.iter().for_each(|it| println!("{:24}{} ({})", it.name, it.description, it.catcher())),
+        ["apply"] => drop(Patched::write(&all)?),
         ["check"] => Patched::write(&all)?.check()?,
         ["build"] => drop(Patched::write(&all)?.build()?),
         ["catch", ref names @ ..] => {
