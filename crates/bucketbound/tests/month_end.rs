@@ -41,6 +41,13 @@ fn a_killed_node_loses_nothing_in_a_bucket_that_has_tls_signatures_short_connect
 }
 
 #[test]
+fn wandering_stalls_lose_nothing_and_count_as_no_outage() {
+    let report = bench("--fault wander@0s+3s");
+    let fault = &report.stages[0].faults[0];
+    assert!(fault.what == "wander" && fault.databases == 0 && fault.stall_seconds > 0.0, "{fault:?}");
+}
+
+#[test]
 fn payouts_go_on_beside_a_noisy_merchant() {
     let report = bench("--style prepared --parties 10 --runaway --flood 8");
     let runaway = report.stages[0].runaway.as_ref().unwrap();

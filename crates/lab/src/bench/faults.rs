@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use futures::future::{OptionFuture, try_join_all};
+use futures::future::{OptionFuture, join_all, try_join_all};
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -19,6 +19,7 @@ use super::{
     Bench,
     report::{FaultReport, Tick},
     stage::Stage,
+    wandering::wander,
     workload::Job,
 };
 use crate::{
@@ -56,6 +57,8 @@ enum Harm {
     Limp(Duration),
     /// It stops for 200 ms in every second.
     Stall(Duration),
+    /// Every node stalls, each in spells of its own.
+    Wander(Duration),
     Restart,
 }
 
@@ -73,9 +76,10 @@ impl FromStr for Fault {
             ("bucket-cut", Some((at, length))) => (Harm::Strand(duration(length)?), at),
             ("limp", Some((at, length))) => (Harm::Limp(duration(length)?), at),
             ("stall", Some((at, length))) => (Harm::Stall(duration(length)?), at),
+            ("wander", Some((at, length))) if !strikes_sequencer => (Harm::Wander(duration(length)?), at),
             _ => {
                 return Err(
-                    "expected kill@20s or restart@20s, or pause, cut, bucket-cut, limp or stall with @20s+25s"
+                    "expected kill@20s or restart@20s, or pause, cut, bucket-cut, limp, stall or wander with @20s+25s"
                         .into(),
                 );
             }
@@ -93,13 +97,14 @@ pub async fn inject(bench: &Bench, stage: &Stage) -> Result<()> {
         let victim = async { if fault.strikes_sequencer { manifest.sequencer().await } else { Ok(index) } };
         let (victim, owners) = tokio::try_join!(victim, bench.owners())?;
         let node = &nodes[victim % nodes.len()];
-        let owned = owners.iter().map(|owner| *owner == Some(node.index)).collect();
+        let victim = Some(node.index).filter(|_| !matches!(fault.harm, Harm::Wander(_)));
+        let owned = owners.iter().map(|&owner| owner.is_some() && owner == victim).collect();
         sleep_until(moment).await;
         let (outage_micros, stall_micros, client_micros) = Default::default();
         let since = Instant::now();
         let watch = Watch {
             harm: fault.harm,
-            node: node.index,
+            node: victim,
             owned,
             since,
             outage_micros,
@@ -156,6 +161,10 @@ pub async fn inject(bench: &Bench, stage: &Stage) -> Result<()> {
                 }
             }
             Harm::Stall(length) => node.stall(length).await,
+            Harm::Wander(length) => {
+                let seed = |index| bench.ledger.seed ^ (index as u64) << 32;
+                join_all(nodes.iter().map(|node| wander(node, seed(node.index), length))).await;
+            }
             Harm::Restart => {
                 node.terminate(Duration::from_secs(60)).await;
                 node.restart(Cache::Kept).await?;
@@ -172,7 +181,8 @@ pub struct Outages(RwLock<Vec<Watch>>);
 
 struct Watch {
     harm: Harm,
-    node: usize,
+    /// `None` if it strikes all alike.
+    node: Option<usize>,
     /// For each merchant, whether the node owned it.
     owned: Vec<bool>,
     since: Instant,
@@ -187,7 +197,7 @@ struct Watch {
 
 impl Outages {
     pub fn is_victim(&self, node: usize) -> bool {
-        self.0.read().last().is_some_and(|watch| watch.node == node)
+        self.0.read().last().is_some_and(|watch| watch.node == Some(node))
     }
 
     /// How often the nodes that no fault has struck have been replaced, since the cluster began.
@@ -196,7 +206,7 @@ impl Outages {
             (bench.target.cluster().map(|it| it.nodes()).unwrap_or_default(), self.0.read());
         nodes
             .iter()
-            .filter(|node| watches.iter().all(|it| it.node != node.index))
+            .filter(|node| watches.iter().all(|it| it.node != Some(node.index)))
             .map(|node| node.fences())
             .sum()
     }
@@ -239,10 +249,11 @@ impl Outages {
                 Harm::Strand(length) => ("bucket-cut", length),
                 Harm::Limp(length) => ("limp", length),
                 Harm::Stall(length) => ("stall", length),
+                Harm::Wander(length) => ("wander", length),
                 Harm::Restart => ("restart", Duration::ZERO),
             };
             FaultReport {
-                what: format!("{harm} node {}", watch.node),
+                what: watch.node.map_or(harm.into(), |node| format!("{harm} node {node}")),
                 second,
                 length_seconds: length.as_secs_f64(),
                 databases: watch.owned.iter().filter(|owned| **owned).count(),

@@ -27,6 +27,7 @@ mod script;
 mod service;
 mod stage;
 mod target;
+mod wandering;
 mod workload;
 mod write;
 

@@ -281,6 +281,7 @@ pub struct ClientOptions {
 pub struct TroubleOptions {
     /// Faults for the local nodes in turn: kill@20s, pause@20s+25s, cut@20s+25s (from its peers), bucket-cut@20s+25s,
     /// limp@20s+25s (it runs a tenth of the time), stall@20s+25s (it stops for 200 ms in every second), or restart@20s (by SIGTERM).
+    /// wander@20s+25s stalls every node for 4 to 100 ms at a time, and for 2, 15 or 43% of each spell of about 30 s.
     /// With :sequencer at its end, a fault strikes the node that decides payments
     #[arg(long, env = "BUCKETBOUND_FAULT", value_delimiter = ',', conflicts_with_all = ["addresses", "postgres"])]
     pub fault: Vec<Fault>,
