@@ -168,10 +168,18 @@ fn a_fleet_keeps_its_books_through_every_stage() {
         "3 nodes, 2 servers of the bucket and 3 machines",
         "Stage 2, restart",
         "its decision",
+        "a probe that does no work",
         "withheld",
         "Every answer was right",
     ] {
         assert!(report.contains(expected), "{report}");
+    }
+    // The probe passes through no node, so no fault touches it. A request to the bucket takes 2 ms at least.
+    for probe in report.split("a probe that does no work").skip(1) {
+        for (line, waits) in probe.lines().skip(1).zip([1.0, 1.0, 2.0]) {
+            let median: f64 = line.split_whitespace().nth(2).unwrap().parse().unwrap();
+            assert!(median >= 2.0 * waits && line.ends_with("times that"), "{report}");
+        }
     }
     let after_the_kill = report.split_once("Stage 3, kill").unwrap().1;
     assert!(after_the_kill.contains(" 2 owners;"), "{report}");

@@ -13,6 +13,8 @@ use tokio::{
 use super::{
     Fleet,
     marks::{PATIENCE, Step},
+    nodes::sleep_until,
+    probe::{Probe, Trips},
     stages::Fault,
 };
 use crate::bench::{self, Bench, report::Report};
@@ -23,11 +25,13 @@ pub struct Outcome {
     pub generators: usize,
     /// One for each of the report's stages.
     pub faults: Vec<Fault>,
+    /// Likewise.
+    pub trips: Vec<Trips>,
     pub is_audited: bool,
     pub report: Report,
 }
 
-pub async fn run(fleet: &Fleet, index: usize) -> Result<()> {
+pub async fn run(fleet: &Fleet, probe: &Probe, index: usize) -> Result<()> {
     let (args, marks, name) = (&fleet.args, &fleet.marks, format!("generator-{index}"));
     let generators = args.generator_hosts.len();
     let options = |run: u32| options(fleet, run * generators as u32 + index as u32);
@@ -70,21 +74,31 @@ pub async fn run(fleet: &Fleet, index: usize) -> Result<()> {
     }
     fleet.progress.set(Step::Loaded, &name).await?;
 
-    let (bench, mut stages) = (Bench::start(options(args.run)).await?, Vec::new());
-    let save = |report: Report, is_audited| {
+    let (bench, mut stages, mut trips) = (Bench::start(options(args.run)).await?, Vec::new(), Vec::new());
+    let save = |report: Report, trips, is_audited| {
         let faults = args.stages.iter().map(|stage| stage.fault).collect();
-        let outcome = Outcome { generators, faults, is_audited, report: Report { load_seconds, ..report } };
+        let outcome =
+            Outcome { generators, faults, trips, is_audited, report: Report { load_seconds, ..report } };
         anyhow::Ok(std::fs::write(args.results.join(format!("{name}.json")), serde_json::to_vec(&outcome)?)?)
     };
     for (number, stage) in args.stages.iter().enumerate() {
         let rate = stage.rate.unwrap_or(args.bench.traffic.rate[0]).div_ceil(generators as u32);
         let say = |tick: &_| eprintln!("{name}, {}: {tick}", stage.fault.name());
-        stages.push(bench.stage_together(rate, stage.length, meet(Step::Stage(number)), say).await?);
-        save(bench.report(stages.clone(), Default::default()), false)?;
+        let probing = async {
+            sleep_until(marks.wait(Step::Stage(number)).await? + args.bench.traffic.warm_up).await;
+            Ok(probe.measure(index, stage.length).await)
+        };
+        let (measured, probed) = tokio::try_join!(
+            bench.stage_together(rate, stage.length, meet(Step::Stage(number)), say),
+            probing
+        )?;
+        stages.push(measured);
+        trips.push(probed);
+        save(bench.report(stages.clone(), Default::default()), trips.clone(), false)?;
     }
     let report = bench.finish(stages).await?;
     let violations = report.violations.clone();
-    save(report, true)?;
+    save(report, trips, true)?;
     marks.set(Step::Audited, &name).await?;
     ensure!(violations.count == 0, "some answers were wrong: {:#?}", violations.examples);
     Ok(())

@@ -8,6 +8,7 @@ mod generator;
 mod machine;
 mod marks;
 mod nodes;
+mod probe;
 mod record;
 mod report;
 mod results;
@@ -27,6 +28,7 @@ use futures::future::{join_all, try_join_all};
 
 use self::{
     marks::{Marks, Step},
+    probe::Probe,
     record::{Recorder, Source},
     stages::Stage,
 };
@@ -56,7 +58,7 @@ pub struct Args {
     /// A folder on another disk, which this machine's servers of the bucket use as well
     #[arg(long, env = "BUCKETBOUND_SECOND_DIR", value_name = "DIR")]
     second_dir: Option<PathBuf>,
-    /// Ports are numbered from this: one for each server of the bucket, and then three for each node
+    /// Ports are numbered from this: one for each server of the bucket, and then three for each node. The probe has this one, for UDP
     #[arg(long, env = "BUCKETBOUND_FIRST_PORT", default_value_t = 9000, value_name = "PORT")]
     first_port: u16,
     /// What to measure, in order: calm, pause (one node), kill (the busiest owner), loss (a tenth of them) or restart (all, with empty
@@ -98,8 +100,11 @@ pub async fn run(mut args: Args) -> Result<()> {
     let fleet = Fleet::new(args)?;
     let servers = try_join_all(fleet.ours(&fleet.args.bucket_hosts).map(|it| fleet.serve_bucket(it))).await?;
     fleet.recorder.watch(&format!("machine-{}", fleet.args.host), Source::Machine);
-    let generators = fleet.ours(&fleet.args.generator_hosts).map(|index| generator::run(&fleet, index));
+    let probe = Probe::new(&fleet).await?;
+    let relay = tokio::spawn(probe.clone().relay());
+    let generators = fleet.ours(&fleet.args.generator_hosts).map(|it| generator::run(&fleet, &probe, it));
     let outcome = tokio::try_join!(try_join_all(generators), nodes::run(&fleet));
+    relay.abort();
     if outcome.is_err() {
         // Our own error says more than that the others could not be told of it.
         let _ = tokio::time::timeout(LINGER, fleet.marks.set(Step::Failed, &fleet.args.host)).await;

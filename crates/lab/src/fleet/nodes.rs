@@ -47,7 +47,7 @@ pub async fn run(fleet: &Fleet) -> Result<()> {
     fleet.marks.wait(Step::Audited).await.map(drop)
 }
 
-async fn sleep_until(time: SystemTime) {
+pub async fn sleep_until(time: SystemTime) {
     sleep(time.duration_since(SystemTime::now()).unwrap_or_default()).await;
 }
 

@@ -5,6 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 
 use super::{
+    probe::Trips,
     record::Record,
     results::Machine,
     stages::Fault,
@@ -54,7 +55,9 @@ pub fn print(dir: &Path) -> Result<()> {
         let stretch = Stretch { machines: &all, seconds: start + 1..start + 1 + stage.seconds.ceil() as u64 };
         let parts = Vec::from_iter(outcomes.iter().map(|outcome| &outcome.report.stages[number]));
         let view = View { stage, parts, stretch, nodes: &nodes, servers: &servers, machines: &machines };
-        println!("Stage {number}, {}: {stage}{}", fault.name(), view.describe(fault));
+        let mut trips = Trips::default();
+        outcomes.iter().for_each(|outcome| trips.add(&outcome.trips[number]));
+        println!("Stage {number}, {}: {stage}{}{}", fault.name(), trips.beside(stage), view.describe(fault));
         let title = format!("{}: {}", report.system, fault.name());
         view.figure(&title).save(&dir.join(format!("{number}-{}.svg", fault.name())))?;
     }
@@ -125,6 +128,7 @@ impl View<'_> {
         let mut text = format!(
             "  {:.1} GB stored; each second {put} PUT, {get} GET, {list} LIST, {delete} DELETE; ${:.0} an hour\n  \
              {:.0} owners; {:.0} groups moved, {:.0} nodes fenced, {:.0} payments aborted, {:.0} decisions forced\n  \
+             each second {:.0} reads of pages from the bucket, and {:.0} from disk\n  \
              some generator's p99 was over {} ms in {} seconds\n",
             mean(self.servers, "stored_bytes") / 1e9,
             dollars(Stats { put, get, list, ..Stats::default() }) * 3600.0,
@@ -133,6 +137,8 @@ impl View<'_> {
             stretch.of_nodes("fences_total"),
             stretch.of_nodes("aborts_total"),
             stretch.of_nodes("forced_decisions_total"),
+            mean(self.nodes, "page_reads_total{from=bucket"),
+            mean(self.nodes, "page_reads_total{from=disk"),
             stage.limit_ms,
             stage.timeline.iter().filter(is_late).count(),
         );
