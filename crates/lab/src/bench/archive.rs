@@ -24,7 +24,7 @@ const ROWS_PER_TRANSACTION: i64 = 48_000;
 /// A slow node can have a long queue of those.
 const PATIENCE: Duration = Duration::from_secs(600);
 /// At once, in the whole cluster. All of them may come to wait for the slowest server of the bucket.
-const MOST_TRANSACTIONS: usize = 200;
+const MOST_TRANSACTIONS: usize = 100;
 /// A database takes one transaction at a time. So the largest, which decide how long the load takes, wait for no others,
 /// and run one transaction while the last is being uploaded.
 const LARGEST: usize = 32;
