@@ -60,6 +60,9 @@ pub struct Forecast {
     /// Give each merchant so many customers, one of whom each transaction changes or reads
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     customers: u32,
+    /// Each node's memory for pages
+    #[arg(long, default_value_t = 256 << 10)]
+    cache_kib: usize,
     /// Simulated seconds to measure
     #[arg(long, default_value_t = 20)]
     seconds: u64,
@@ -199,7 +202,7 @@ impl Forecast {
         (setup.running, setup.shape.nodes) = (self.nodes, self.nodes);
         (setup.bucket_latency, setup.network_latency) =
             (self.latency, Duration::from_micros(2 * self.hop_micros));
-        (setup.cache_bytes, setup.memory_bytes) = (256 << 20, 4 << 30);
+        (setup.cache_bytes, setup.memory_bytes) = (self.cache_kib << 10, 4 << 30);
         setup.node.first_owners = self.owners.unwrap_or(setup.node.first_owners);
         executor.make_work_free();
         executor.set_queueing(Duration::from_micros(self.queue_micros));
