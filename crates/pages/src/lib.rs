@@ -48,6 +48,7 @@ mod pin;
 mod prefetch;
 mod publish;
 mod purge;
+mod reuse;
 mod rowids;
 mod rows;
 mod shipping;

@@ -1,6 +1,6 @@
 //! What can go wrong with the map of owners. None of it may cost more than time.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use bucket::envelope;
 use lab::history::database_name;
@@ -30,13 +30,13 @@ impl Cluster {
         self.bucket.keys(keys::NODES).iter().filter_map(|key| keys::map_number(key)).collect()
     }
 
-    /// It names some of the nodes, or none, and sometimes one that has never run. Its places and its order are at random.
+    /// It names some of the nodes, or none, and sometimes one that has never run. Its places, its hashes and its order are at random.
     fn plant_map(&self, number: u64) {
         let dice = &self.dice;
         let mut ids =
             Vec::from_iter(self.machines().filter_map(|node| NodeId::parse(&self.status(node)?.id)));
         ids.extend((ids.is_empty() || dice.chance(0.3)).then(|| NodeId(dice.bits())));
-        let nodes = |share| ids.iter().copied().filter(|_| dice.chance(share)).collect();
+        let nodes = |share| BTreeSet::from_iter(ids.iter().copied().filter(|_| dice.chance(share)));
         let groups = || {
             self.databases().filter(|_| dice.chance(0.5)).map(|it| ShardId(database_name(it).into()).group())
         };
@@ -45,10 +45,11 @@ impl Cluster {
             late: nodes(0.2),
             places: groups().map(|group| (group, dice.pick(&ids))).collect(),
             lock_order: groups().map(|group| (group, dice.bits() as u8 % 64)).collect(),
+            hashed_as: nodes(0.3).into_iter().map(|id| (id, dice.pick(&ids))).collect(),
         };
         let map = OwnerMap { number, layout, reasons: Default::default() };
         tracing::info!(?map, "planted");
-        self.bucket.replace(&keys::map(number), envelope::wrap(&map));
+        self.bucket.replace(&keys::map(number), map.encode());
     }
 }
 

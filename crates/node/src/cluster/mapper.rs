@@ -51,6 +51,7 @@ impl Mapper {
             rules: Rules {
                 first_owners: tuning.first_owners,
                 calm_for: tuning.shed_owners_after.as_secs() as u32,
+                has_heirs: false,
             },
             reports: Mutex::default(),
             has_reported: Notify::new(),
@@ -66,7 +67,11 @@ impl Mapper {
             return;
         }
         if let Some(writer) = self.members.roster().first_in_line(|_| true).filter(|&it| it != self.me) {
-            self.peers.tell(writer, Notice::Workload(self.me, report));
+            let notice = match bucket::format::active() {
+                ..15 => Notice::Workload(self.me, report),
+                _ => Notice::WorkloadAndReuse(self.me, report.clone(), report.workload.reuse),
+            };
+            self.peers.tell(writer, notice);
         }
         self.has_reported.notify_one();
     }
@@ -110,7 +115,6 @@ impl Mapper {
             }
             let Some(stored) = self.members.maps.stored() else { continue };
             if let Some(plan) = self.decide(&roster, &stored, &mut trend) {
-                trend.note(&plan);
                 self.write(&roster, &stored, plan).await;
             } else if !stored.outdated.is_empty() {
                 self.host.timeout(LONGEST_WAIT, self.bucket.delete(stored.outdated)).await;
@@ -136,7 +140,9 @@ impl Mapper {
         let nodes = Vec::from_iter(nodes.into_values());
         let survey = Survey { nodes: &nodes, layout: &layout.unwrap_or_default(), owners: &owners };
         trend.observe(survey, self.rules);
-        plan(survey, trend, self.rules)
+        let plan = plan(survey, trend, Rules { has_heirs: bucket::format::active() >= 15, ..self.rules })?;
+        trend.note(survey, &plan);
+        Some(plan)
     }
 
     async fn write(&self, roster: &Roster, stored: &StoredMaps, Plan { layout, reason, sequencer }: Plan) {

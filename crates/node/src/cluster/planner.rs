@@ -6,6 +6,7 @@
 
 mod groups;
 mod lateness;
+mod moves;
 mod owners;
 mod reason;
 mod survey;
@@ -14,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::{GroupId, Layout, NodeId};
 
-use self::survey::Totals;
+use self::{moves::Budget, survey::Totals};
 pub use self::{
     owners::Need,
     reason::Reason,
@@ -43,6 +44,8 @@ pub struct Rules {
     /// For how many seconds the owners must have been quiet before some go, a node steady before its lateness is forgotten,
     /// and a group in its place before it is moved again.
     pub calm_for: u32,
+    /// Whether every node knows [`Layout::hashed_as`].
+    pub has_heirs: bool,
 }
 
 pub struct Plan {
@@ -53,9 +56,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    fn new(mut layout: Layout, reason: Reason) -> Self {
-        let places = std::mem::take(&mut layout.places);
-        layout.places = places.into_iter().filter(|&(_, node)| layout.names(node)).collect();
+    fn new(layout: Layout, reason: Reason) -> Self {
         Self { layout, reason, sequencer: None }
     }
 }
@@ -82,11 +83,9 @@ pub struct Trend {
     sequenced_for: Option<u32>,
     /// Since a late node was last taken back because it was needed.
     needed_for: Option<u32>,
-    /// Since a node was last struck off, and since another last took such a one's place.
+    /// Since a node was last struck off.
     struck_for: Option<u32>,
-    replaced_for: Option<u32>,
-    /// The nodes that did.
-    replacements: BTreeSet<NodeId>,
+    budget: Budget,
 }
 
 fn count(so_far: u32, goes_on: bool) -> u32 {
@@ -112,7 +111,9 @@ impl Trend {
         if !has_same_owners {
             (self.pressed_for, self.short_for, self.quiet_for) = (0, 0, 0);
         }
-        let totals = Totals::of(survey);
+        let named = layout.owners.iter().flatten();
+        self.absent_for = named.map(|&id| next(&self.absent_for, id, survey.node(id).is_none())).collect();
+        let totals = Totals::of(survey, self.away().count());
         self.pressed_for = count(self.pressed_for, totals.is_some_and(|it| owners::pressure(it).is_some()));
         self.short_for =
             count(self.short_for, totals.is_some_and(|it| owners::useful(it, rules) > it.owners));
@@ -124,8 +125,6 @@ impl Trend {
         self.out_of_order_for =
             out_of_order.into_iter().map(|id| next(&self.out_of_order_for, id, true)).collect();
 
-        let named = layout.owners.iter().flatten();
-        self.absent_for = named.map(|&id| next(&self.absent_for, id, survey.node(id).is_none())).collect();
         let is_steady = |id| survey.node(id).is_none_or(|it| lateness::is_steady(survey, it));
         self.steady_for = layout.late.iter().map(|&id| next(&self.steady_for, id, is_steady(id))).collect();
         layout.late.difference(&before.late).for_each(|&id| self.strikes.entry(id).or_default().0 += 1);
@@ -138,17 +137,18 @@ impl Trend {
             .chain(&mut self.sequenced_for)
             .chain(&mut self.needed_for)
             .chain(&mut self.struck_for)
-            .chain(&mut self.replaced_for)
             .for_each(|it| *it = count(*it, true));
         if !layout.late.is_subset(&before.late) {
             self.struck_for = Some(0);
-            let new = survey.nodes.iter().map(|it| it.id).filter(|&id| layout.names(id) && !before.names(id));
-            if new.clone().next().is_some() {
-                (self.replaced_for, self.replacements) = (Some(0), new.collect());
-            }
         }
         let moved = layout.places.iter().filter(|(group, node)| before.places.get(group) != Some(node));
         self.placed_for.extend(moved.map(|(&group, _)| (group, 0)));
+        self.budget.pass_second(rules);
+    }
+
+    /// The absent owners whose places are kept.
+    fn away(&self) -> impl Iterator<Item = NodeId> {
+        self.absent_for.iter().filter(|(_, seconds)| (1..PATIENCE).contains(seconds)).map(|(&id, _)| id)
     }
 
     /// Whether a node that was struck off has been steady for long enough to own again. It may seem so only because it has
@@ -165,7 +165,8 @@ impl Trend {
     }
 
     /// Remembers what no layout shows.
-    pub fn note(&mut self, plan: &Plan) {
+    pub fn note(&mut self, survey: Survey, plan: &Plan) {
+        self.budget.spend(survey, plan);
         if plan.sequencer.is_some() {
             self.sequenced_for = Some(0);
         }
@@ -177,12 +178,19 @@ impl Trend {
 
 /// The next map, if there should be one.
 pub fn plan(survey: Survey, trend: &Trend, rules: Rules) -> Option<Plan> {
-    let totals = Totals::of(survey)?;
-    let mut plan = lateness::strike_off(survey, totals, trend)
-        .or_else(|| owners::resize(survey, totals, trend, rules))
-        .or_else(|| lateness::take_back(survey, totals, trend, rules))
-        .or_else(|| groups::even_out(survey, trend, rules))
-        .or_else(|| groups::steady_the_busiest(survey, trend, rules))
+    let totals = Totals::of(survey, trend.away().count())?;
+    let priced = |plan: Option<Plan>| {
+        let mut plan = plan?;
+        moves::hand_down(survey, &mut plan.layout, rules);
+        trend.budget.allows(survey, &plan).then_some(plan)
+    };
+    let mut plan = priced(lateness::strike_off(survey, totals, trend))
+        .or_else(|| priced(owners::resize(survey, totals, trend, rules)))
+        .or_else(|| priced(lateness::forget(survey, trend, rules)))
+        .or_else(|| priced(lateness::take_back(survey, totals, trend, rules)))
+        .or_else(|| priced(lateness::make_do(survey, totals, trend)))
+        .or_else(|| priced(groups::even_out(survey, trend, rules)))
+        .or_else(|| priced(groups::steady_the_busiest(survey, trend, rules)))
         .or_else(|| groups::order_locks(survey, trend));
     if let Some((node, reason)) = lateness::steadier_sequencer(survey, plan.as_ref(), trend) {
         plan.get_or_insert_with(|| Plan::new(survey.layout.clone(), reason)).sequencer = Some(node);

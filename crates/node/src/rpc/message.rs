@@ -446,6 +446,8 @@ pub enum Notice {
     Succeeded(Term),
     /// The lease that a handover has just stored for us. From format 14.
     Leased(Box<protocol::Directory>),
+    /// As `Workload`, with its `reuse`. From format 15.
+    WorkloadAndReuse(IncarnationId, Arc<Report>, Option<u16>),
 }
 
 /// Whether a shard holds a database. If two of these are equal, it did not change between them.

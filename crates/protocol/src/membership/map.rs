@@ -16,6 +16,7 @@ use bucket::{
     Bucket, Class, Listed,
     envelope::{self, Corrupt},
 };
+use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -44,11 +45,19 @@ pub struct Layout {
     pub places: BTreeMap<GroupId, NodeId>,
     /// The groups that have a busy lock, each with a number that grows with the logarithm of its rate.
     pub lock_order: BTreeMap<GroupId, u8>,
+    /// The owners that hash by another id than their own. One that takes another's place then gets that one's groups, and no
+    /// other group moves. It begins with format 15, and is stored after the rest.
+    #[serde(skip)]
+    pub hashed_as: BTreeMap<NodeId, NodeId>,
 }
 
 impl Layout {
     pub fn names(&self, node: NodeId) -> bool {
         self.owners.as_ref().map_or(!self.late.contains(&node), |owners| owners.contains(&node))
+    }
+
+    pub fn hash_of(&self, node: NodeId) -> NodeId {
+        self.hashed_as.get(&node).copied().unwrap_or(node)
     }
 
     /// Whether enough of its owners are among these nodes. A few would be swamped by the databases of the rest, so then
@@ -61,8 +70,13 @@ impl Layout {
 }
 
 impl OwnerMap {
+    pub fn encode(&self) -> Bytes {
+        envelope::wrap_with(self, &self.layout.hashed_as)
+    }
+
     pub fn decode(key: &str, bytes: &[u8]) -> Result<Self, Corrupt> {
-        let map: Self = envelope::unwrap(key, bytes)?;
+        let (mut map, hashed_as): (Self, _) = envelope::unwrap_with(key, bytes)?;
+        map.layout.hashed_as = hashed_as;
         if keys::map(map.number) == key {
             Ok(map)
         } else {
@@ -170,6 +184,6 @@ impl Maps {
 
     /// Whether it won or a rival did, the next listing shows the winner.
     pub async fn store(&self, map: &OwnerMap) {
-        self.bucket.create(&keys::map(map.number), envelope::wrap(map)).await;
+        self.bucket.create(&keys::map(map.number), map.encode()).await;
     }
 }

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use host::{Instant, Map};
 use serde::{Deserialize, Serialize};
 
-use super::map::OwnerMap;
+use super::map::{Layout, OwnerMap};
 use crate::names::{GroupId, IncarnationId, NodeId, ShardId};
 
 /// Fewer dead nodes than this are no mass restart, however small the cluster is.
@@ -46,7 +46,7 @@ pub struct Roster {
     /// When that last happened, or a map gave some group another home.
     pub homes_changed_at: Instant,
     pub map: Option<Arc<OwnerMap>>,
-    /// The uncordoned nodes that the map names. If there are none, every node is an owner.
+    /// The uncordoned nodes that the map names, each with the id that it hashes by. If there are none, every node is an owner.
     pub mapped: Vec<(IncarnationId, NodeId)>,
     /// The groups that the map places on one of those.
     pub placed: Map<GroupId, IncarnationId>,
@@ -57,8 +57,9 @@ impl Roster {
     pub fn following(mut self, map: Option<Arc<OwnerMap>>) -> Self {
         let layout = map.as_ref().map(|it| &it.layout);
         if let Some(layout) = layout.filter(|it| it.holds_among(self.serving().map(|(_, id)| id))) {
-            self.mapped = self.serving().filter(|&(_, id)| layout.names(id)).collect();
-            let owners = BTreeMap::from_iter(self.mapped.iter().map(|&(node, id)| (id, node)));
+            let named = Vec::from_iter(self.serving().filter(|&(_, id)| layout.names(id)));
+            self.mapped = named.iter().map(|&(node, id)| (node, layout.hash_of(id))).collect();
+            let owners = BTreeMap::from_iter(named.iter().map(|&(node, id)| (id, node)));
             self.placed =
                 layout.places.iter().filter_map(|(&group, id)| Some((group, *owners.get(id)?))).collect();
         }
@@ -134,6 +135,20 @@ impl Roster {
         successor
             .filter(|&node| self.is_restarting() && !self.is_cordoned(node) && eligible(node))
             .or_else(|| rendezvous(self.serving(), dead.0, |node| node != dead && eligible(node)))
+    }
+}
+
+impl Layout {
+    /// Each group's home in turn, as a roster of these nodes would have it.
+    pub fn homes(&self, nodes: &[NodeId]) -> impl Iterator<Item = Option<NodeId>> {
+        let holds = self.holds_among(nodes.iter().copied());
+        let named = nodes.iter().copied().filter(|&id| !holds || self.names(id));
+        let owners = Vec::from_iter(named.map(|id| (id, if holds { self.hash_of(id) } else { id })));
+        (0..GroupId::COUNT).map(GroupId).map(move |group| {
+            let placed = self.places.get(&group).filter(|&&id| holds && owners.iter().any(|it| it.0 == id));
+            let hashes = owners.iter().map(|&(id, hash)| (IncarnationId(id.0), hash));
+            placed.copied().or_else(|| Some(NodeId(rendezvous(hashes, group.digest(), |_| true)?.0)))
+        })
     }
 }
 

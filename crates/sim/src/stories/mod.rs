@@ -235,6 +235,7 @@ pub static STORIES: &[Story] = &stories![
     bystanders::time_goes_on_while_every_listing_fails in watched_trio,
     bystanders::a_wrong_date_comes_while_every_listing_fails in watched_trio,
     owners::storm_of_maps in owners::keep_changing,
+    owners::storm_on_unsteady_hosts in owners::keep_changing,
     owners::spares_take_over_when_every_owner_fails in owners::two_of_six,
     owners::nodes_agree_again_after_a_mishap_of_the_map in owners::two_of_six,
     owners::a_map_that_cannot_be_read_stops_no_node in owners::two_of_six,

@@ -6,7 +6,11 @@ use futures::{future::join_all, join};
 
 use super::{Step, watched_trio};
 use crate::{
-    Cluster, Halt, Harm, Point, Setup, Verb, maps::MISHAPS, millis, secs, sickness::stutter, storm::storm,
+    Cluster, Halt, Harm, Point, Setup, Verb,
+    maps::MISHAPS,
+    millis, secs,
+    sickness::{stutter, wander},
+    storm::storm,
 };
 
 /// The map names few owners, takes some away after a second or two, and adds some if the caches are small.
@@ -34,6 +38,13 @@ pub async fn storm_of_maps(cluster: &Cluster) -> Step {
         }
     };
     join!(storm(cluster), join_all((0..dice.within(0..5)).map(mishap)), is_late).0
+}
+
+/// Every host keeps withholding time, each a share that changes every few seconds, so the map keeps striking owners off.
+pub async fn storm_on_unsteady_hosts(cluster: &Cluster) -> Step {
+    let (every, longest) = (secs(cluster.dice.pick(&[3, 10])), millis(cluster.dice.pick(&[30, 100, 300])));
+    let stalls = cluster.machines().map(|node| wander(cluster, node, every, longest, cluster.setup.storm));
+    join!(storm(cluster), cluster.amid_reads(join_all(stalls))).0
 }
 
 pub fn two_of_six(setup: &mut Setup) {

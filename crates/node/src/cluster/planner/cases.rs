@@ -8,7 +8,7 @@ use protocol::{IncarnationId, Member, OwnerMap, Roster, Term};
 use super::*;
 use crate::rpc::workload::{GroupLoad, Lateness, Report, Workload};
 
-const RULES: Rules = Rules { first_owners: 16, calm_for: 600 };
+const RULES: Rules = Rules { first_owners: 16, calm_for: 600, has_heirs: true };
 
 #[derive(Default)]
 struct Fleet {
@@ -18,6 +18,8 @@ struct Fleet {
     /// In percent of one node. These are shared evenly among whoever owns.
     load: usize,
     data: usize,
+    /// How much of it is used again, if the nodes say.
+    reuse: Option<usize>,
     /// Each group's load, which goes to its home. A percent is 100 transactions a second.
     groups: Vec<f32>,
     /// By what share of itself each one's load varies from second to second.
@@ -54,21 +56,14 @@ impl Fleet {
     }
 
     fn roster(&self) -> Roster {
-        // Hashing needs ids that are spread out.
-        let spread = |id: &NodeId| NodeId(GroupId(id.0 as u16).digest().rotate_left(7));
         let member = |it: &Candidate| Member {
-            node: spread(&it.id),
+            node: it.id,
             address: it.address.clone(),
             cordoned: false,
             is_on_standby: false,
             beat_at: Instant::default(),
         };
-        let layout = Layout {
-            owners: self.layout.owners.as_ref().map(|it| it.iter().map(spread).collect()),
-            late: self.layout.late.iter().map(spread).collect(),
-            places: self.layout.places.iter().map(|(&group, id)| (group, spread(id))).collect(),
-            ..Layout::default()
-        };
+        let layout = self.layout.clone();
         let live = self.nodes.iter().map(|it| (IncarnationId(it.id.0), member(it))).collect();
         let map = OwnerMap { number: 1, layout, reasons: BTreeMap::new() };
         Roster { live, ..Roster::default() }.following(Some(Arc::new(map)))
@@ -82,6 +77,11 @@ impl Fleet {
     fn homes(&self) -> Vec<u64> {
         let roster = self.roster();
         (0..self.groups.len()).map(|it| roster.home_of(GroupId(it as u16), |_| true).unwrap().0).collect()
+    }
+
+    fn all_homes(&self) -> Vec<Option<IncarnationId>> {
+        let roster = self.roster();
+        (0..GroupId::COUNT).map(|it| roster.home_of(GroupId(it), |_| true)).collect()
     }
 
     fn loads(&self) -> Vec<u16> {
@@ -115,6 +115,7 @@ impl Fleet {
                 load,
                 busy: load,
                 fullness,
+                reuse: self.reuse.map(share),
                 rate,
                 groups: share(4096),
                 leaving: 0,
@@ -128,18 +129,23 @@ impl Fleet {
         }
     }
 
+    /// Returns whether there is a new map.
+    fn decide(&mut self, owners: &BTreeSet<NodeId>) -> bool {
+        let survey = Survey { nodes: &self.nodes, layout: &self.layout, owners };
+        self.trend.observe(survey, RULES);
+        let Some(plan) = plan(survey, &self.trend, RULES) else { return false };
+        self.trend.note(survey, &plan);
+        (self.layout, self.sequencer) = (plan.layout, plan.sequencer.map_or(self.sequencer, |it| it.0));
+        self.maps.push(plan.reason);
+        true
+    }
+
     /// Returns how many own after so many seconds.
     fn run(&mut self, seconds: u32) -> usize {
         let (mut owners, mut homes) = (self.owners(), self.homes());
         for _ in 0..seconds {
             self.report(&owners, &homes);
-            let survey = Survey { nodes: &self.nodes, layout: &self.layout, owners: &owners };
-            self.trend.observe(survey, RULES);
-            if let Some(plan) = plan(survey, &self.trend, RULES) {
-                self.trend.note(&plan);
-                (self.layout, self.sequencer) =
-                    (plan.layout, plan.sequencer.map_or(self.sequencer, |it| it.0));
-                self.maps.push(plan.reason);
+            if self.decide(&owners) {
                 let before = std::mem::replace(&mut homes, self.homes());
                 self.moves += before.iter().zip(&homes).filter(|(before, after)| before != after).count();
                 owners = self.owners();
@@ -199,6 +205,119 @@ fn data_that_outgrows_the_caches_gets_more_owners_up_to_forty() {
     assert_eq!((fleet.run(3), fleet.maps[1].clone()), (30, Reason::Full(112)));
     fleet.data = 100_000;
     assert_eq!((fleet.run(1300), fleet.maps.len()), (40, 3));
+}
+
+/// The first is 4 TB over caches of 4 GiB.
+#[test]
+fn data_far_beyond_all_caches_gets_owners_for_what_is_used_again() {
+    let mut fleet = Fleet { load: 16 * 45, is_large: true, reuse: Some(400), ..Fleet::of(200) };
+    fleet.run(1);
+    fleet.data = 120_000;
+    assert_eq!((fleet.run(1300), fleet.maps.len()), (16, 1));
+    fleet.reuse = Some(1760);
+    assert_eq!(fleet.run(3), 30);
+    (fleet.data, fleet.reuse) = (3000, Some(0));
+    assert_eq!(fleet.run(3), 40);
+}
+
+#[test]
+fn nodes_that_are_added_to_sixteen_are_spares() {
+    for data in [0, 16 * 20, 16 * 50] {
+        let mut fleet = Fleet { data, groups: vec![0.0; 4096], ..Fleet::of(32) };
+        let added = fleet.nodes.split_off(16);
+        fleet.run(5);
+        let (owners, homes) = (fleet.owners(), fleet.homes());
+        // They report before they have been handed anything.
+        fleet.nodes.extend(added);
+        fleet.report(&owners, &homes);
+        fleet.decide(&fleet.owners());
+        assert_eq!((fleet.run(100), fleet.homes() == homes), (16, true), "{data}: {:?}", fleet.maps);
+    }
+}
+
+#[test]
+fn a_restarted_owner_keeps_its_groups_however_full_or_busy_the_rest_are() {
+    for (load, data) in [(0, 16 * 78), (0, 10_000), (16 * 58, 0)] {
+        let mut fleet = Fleet { is_large: true, groups: vec![0.0; 4096], ..Fleet::of(64) };
+        fleet.run(1);
+        (fleet.load, fleet.data) = (load, data);
+        fleet.run(20);
+        let (homes, owner) = (fleet.homes(), fleet.nodes.remove(0));
+        fleet.run(20);
+        fleet.nodes.insert(0, owner);
+        fleet.run(60);
+        assert!(fleet.owners().contains(&NodeId(0)), "{load}, {data}: {:?}", fleet.maps);
+        assert!(load > 0 || fleet.homes() == homes, "{data}: {:?}", fleet.maps);
+    }
+}
+
+#[test]
+fn an_heir_gets_the_leavers_groups_and_no_other_moves() {
+    let mut fleet = Fleet { load: 16 * 39, groups: vec![0.0; 4096], ..Fleet::of(20) };
+    fleet.run(10);
+    let homes = fleet.homes();
+    fleet.stalls.insert(5, 200);
+    assert_eq!((fleet.run(3), fleet.late()), (16, vec![5]));
+    let moves = BTreeSet::from_iter(homes.into_iter().zip(fleet.homes()).filter(|(from, to)| from != to));
+    assert_eq!(Vec::from_iter(moves), [(5, 16)]);
+    // Both have their share once the leaver is back.
+    (fleet.load, fleet.stalls) = (16 * 42, [].into());
+    assert_eq!((fleet.run(100), fleet.late()), (17, vec![]));
+    let share = |node| fleet.homes().into_iter().filter(|&home| home == node).count();
+    assert!([5, 16].into_iter().all(|node| (150..350).contains(&share(node))));
+}
+
+/// Each seed has its own cluster, load and weather. Only the weather changes, so every move is a choice.
+#[test]
+fn no_weather_moves_more_to_cold_caches_than_the_budget() {
+    let mut spent = 0;
+    for seed in 0..12 {
+        let mut dice = GroupId(seed).digest();
+        let mut pick = |of: &[u64]| {
+            dice = dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            of[(dice >> 33) as usize % of.len()]
+        };
+        let (nodes, on_each) = (pick(&[5, 12, 16, 24, 64]), pick(&[1, 1, 4]));
+        let mut fleet = Fleet { is_large: true, ..Fleet::on_machines(nodes, on_each) };
+        let owners = fleet.run(1);
+        (fleet.load, fleet.data) = (owners * pick(&[26, 35, 50]) as usize, pick(&[0, 10_000]) as usize);
+        let owners = fleet.run(20);
+        let (mut moved, mut maps) = (Vec::<(u32, usize)>::new(), fleet.maps.len());
+        let spell = pick(&[5, 30, 200]);
+        let mut homes = fleet.all_homes();
+        for second in 0..900 {
+            for machine in 0..nodes.div_ceil(on_each) {
+                if pick(&Vec::from_iter(0..spell)) == 0 {
+                    let lost = pick(&[0, 0, 0, 20, 50, 150, 430]) as u16;
+                    fleet.stalls.extend((0..on_each).map(|it| (machine * on_each + it, lost)));
+                }
+            }
+            fleet.run(1);
+            if std::mem::replace(&mut maps, fleet.maps.len()) == maps {
+                continue;
+            }
+            let before = std::mem::replace(&mut homes, fleet.all_homes());
+            let count = before.iter().zip(&homes).filter(|(from, to)| from != to).count();
+            if count > 0 && !matches!(fleet.maps[maps - 1], Reason::Quiet(_)) {
+                moved.retain(|&(at, _)| second - at < RULES.calm_for);
+                moved.push((second, count));
+                let sum: usize = moved.iter().map(|it| it.1).sum();
+                let is_one_owners = moved.len() == 1 && sum < 2 * 4096 / owners;
+                assert!(sum <= 4096 / 8 || is_one_owners, "seed {seed}: {moved:?}, {:?}", fleet.maps);
+                spent += count;
+            }
+        }
+    }
+    assert!(spent > 12 * 256, "only {spent} moved");
+}
+
+#[test]
+fn the_budget_goes_to_the_latest() {
+    let mut fleet = Fleet { load: 9 * 30, is_large: true, ..Fleet::of(9) };
+    fleet.run(10);
+    fleet.stalls = [(1, 60), (2, 200), (3, 400)].into();
+    assert_eq!((fleet.run(590), fleet.late()), (8, vec![3]));
+    assert_eq!((fleet.run(20), fleet.late()), (7, vec![2, 3]));
 }
 
 #[test]
@@ -495,7 +614,8 @@ fn lateness_that_goes_from_machine_to_machine_uses_up_no_nodes() {
             let machine = fleet.owners().iter().cycle().nth(7 * turn).unwrap().0 / on_each;
             fleet.stalls = (0..on_each).map(|it| (machine * on_each + it, 200)).collect();
             assert!(fleet.run(20) >= owners - 4, "{nodes}, {turn}: {:?}", fleet.maps);
-            assert!(fleet.owners().iter().all(|it| it.0 / on_each != machine), "{nodes}, {turn}");
+            let is_left = fleet.owners().iter().all(|it| it.0 / on_each != machine);
+            assert!(is_left || data > 0 && turn > 0, "{nodes}, {turn}");
             assert!(fleet.late().len() <= 6 * on_each as usize, "{nodes}, {turn}: {:?}", fleet.late());
         }
     }
@@ -527,8 +647,8 @@ fn spares_that_are_late_as_soon_as_they_own_are_not_used_up() {
         let strikes = fleet.maps.iter().filter(|it| matches!(it, Reason::Late { .. })).count();
         (fleet.owners().len(), fleet.late().len(), strikes)
     };
-    // Their places change hands once a minute.
-    assert_eq!([50, 500].map(&mut run), [(40, 8, 1), (40, 16, 9)]);
+    // Five of forty are an eighth.
+    assert_eq!([50, 500].map(&mut run), [(40, 5, 5), (40, 5, 5)]);
 }
 
 #[test]

@@ -113,19 +113,18 @@ pub fn strike_off(survey: Survey, totals: Totals, trend: &Trend) -> Option<Plan>
     } else {
         return None;
     }
-    // A spare always looks steady, and is at its latest while it opens cold databases. So it gets time to show what it is, and
-    // once more have failed than own, the rest will do no better.
-    let has_waited = |seconds| trend.replaced_for.is_none_or(|it| it >= seconds);
-    let is_new = late.iter().any(|(node, ..)| trend.replacements.contains(&node.id));
-    let may_try_spares =
-        has_waited(if is_new { 2 * PATIENCE } else { RESTS }) && survey.layout.late.len() <= totals.owners;
-    // One that has recovered is no warmer than a spare if its data does not fit in memory.
-    let is_cold = survey.owners_reports().any(|(_, it)| it.workload.outgrows_memory);
-    let may_try_recovered = has_waited(if is_new && is_cold { 2 * PATIENCE } else { RESTS });
+    // Those that cost nothing go first, and then the others one by one.
+    let is_cold = |node: &Candidate| node.workload().is_some_and(|it| it.outgrows_memory);
+    if late.iter().all(|it| is_cold(it.0)) {
+        late.truncate(1);
+    } else {
+        late.retain(|it| !is_cold(it.0));
+    }
     let is_fit = |it: &&Candidate| match survey.layout.late.contains(&it.id) {
         _ if survey.owners.contains(&it.id) || it.report.is_none() => false,
-        true => may_try_recovered && trend.has_recovered(it.id),
-        false => may_try_spares && is_steady(survey, it),
+        true => trend.has_recovered(it.id),
+        // A spare may look steady only because it has little to do. Once more have failed than own, the rest will do no better.
+        false => survey.layout.late.len() <= totals.owners && is_steady(survey, it),
     };
     let spares = Vec::from_iter(survey.nodes.iter().filter(is_fit));
     let fewest =
@@ -166,29 +165,30 @@ fn add_owners<'a>(
     }
 }
 
-/// Those that have recovered own again if there is work for them. So must the least late, if the owners cannot do without.
-pub fn take_back(survey: Survey, totals: Totals, trend: &Trend, rules: Rules) -> Option<Plan> {
+/// Where the map lists no owners, this makes one of a node that has long been steady.
+pub fn forget(survey: Survey, trend: &Trend, rules: Rules) -> Option<Plan> {
     let mut layout = survey.layout.clone();
-    layout.late.retain(|id| trend.steady_for.get(id).is_none_or(|&seconds| seconds < rules.calm_for));
-    if layout.late != survey.layout.late {
-        return Some(Plan::new(layout, Reason::Steady));
-    }
-    let mut late = Vec::from_iter(survey.nodes.iter().filter(|it| layout.late.contains(&it.id)));
-    let recovered =
-        Vec::from_iter(late.iter().copied().filter(|it| it.report.is_some() && trend.has_recovered(it.id)));
+    let steady = trend.steady_for.iter().filter(|&(_, &seconds)| seconds >= rules.calm_for);
+    steady.take(survey.owners_at_once()).for_each(|(id, _)| _ = layout.late.remove(id));
+    (layout != *survey.layout).then(|| Plan::new(layout, Reason::Steady))
+}
+
+/// Those that have recovered own again if there is work for them.
+pub fn take_back(survey: Survey, totals: Totals, trend: &Trend, rules: Rules) -> Option<Plan> {
+    let recovered = survey.reports().map(|(it, _)| it).filter(|it| trend.has_recovered(it.id));
+    let (recovered, mut layout) = (Vec::from_iter(recovered), survey.layout.clone());
     if trend.short_for >= LASTS && !recovered.is_empty() {
-        add_owners(
-            survey,
-            trend,
-            &mut layout,
-            recovered,
-            useful(totals, rules).saturating_sub(totals.owners),
-        );
-        // A rival's map may list a node as both late and an owner.
-        if layout != *survey.layout {
-            return Some(Plan::new(layout, Reason::Recovered));
-        }
+        let wanted = useful(totals, rules).saturating_sub(totals.owners);
+        add_owners(survey, trend, &mut layout, recovered, wanted.min(survey.owners_at_once()));
     }
+    // A rival's map may list a node as both late and an owner.
+    (layout != *survey.layout).then(|| Plan::new(layout, Reason::Recovered))
+}
+
+/// The least late own again, if the owners cannot do without them.
+pub fn make_do(survey: Survey, totals: Totals, trend: &Trend) -> Option<Plan> {
+    let mut layout = survey.layout.clone();
+    let mut late = Vec::from_iter(survey.nodes.iter().filter(|it| layout.late.contains(&it.id)));
     let short =
         totals.load.div_ceil(SATURATED).max(totals.owners_for_data(100)).saturating_sub(totals.owners);
     if short == 0 || late.is_empty() || trend.pressed_for < LASTS {

@@ -8,7 +8,7 @@ use std::{
 use protocol::{Layout, NodeId};
 use serde::Serialize;
 
-use super::{BUSY, Candidate, FULL, LASTS, PATIENCE, Plan, Reason, Rules, Survey, Totals, Trend};
+use super::{BUSY, Candidate, FULL, LASTS, PATIENCE, Plan, RESTS, Reason, Rules, Survey, Totals, Trend};
 use crate::rpc::workload::Workload;
 
 /// When owners are added, they are as many as bring their mean load and fullness to these percentages.
@@ -67,35 +67,51 @@ pub fn is_quiet(totals: Totals) -> bool {
 
 pub fn resize(survey: Survey, totals: Totals, trend: &Trend, rules: Rules) -> Option<Plan> {
     let named = survey.layout.owners.as_ref();
-    let kept =
-        BTreeSet::from_iter(named.into_iter().flatten().copied().filter(|&id| survey.node(id).is_some()));
+    let kept = match named {
+        Some(named) => named.iter().copied().filter(|&id| survey.node(id).is_some()).collect(),
+        None => holders(survey),
+    };
+    let away = BTreeSet::from_iter(trend.away());
     // Owners that crowd on the few machines which were never late make each other late.
     let is_pressed = trend.pressed_for >= LASTS && named.is_some();
     let late = if is_pressed { trend.still_late(survey.layout) } else { survey.layout.late.clone() };
     let nodes = Vec::from_iter(survey.nodes.iter().filter(|it| !late.contains(&it.id)));
 
     let (count, reason) = if named.is_none() && nodes.len() > rules.first_owners {
+        // A writer that has just come has yet to hear who holds the groups.
+        (totals.has_all || trend.mapped_for >= RESTS).then_some(())?;
         // Where there is much to move, as after an upgrade, it moves a little at a time.
-        let is_much = totals.fullness > 100;
-        (if is_much { totals.owners } else { needed(totals).max(rules.first_owners) }, Reason::First)
+        let stay = if totals.fullness > 100 { kept.len() } else { 0 };
+        (needed(totals).max(rules.first_owners).max(stay), Reason::First)
     } else if let Some(reason) = pressure(totals).filter(|_| trend.pressed_for >= LASTS) {
         // Without a list, every node owns already.
-        (needed(totals).max(named?.len()), reason)
+        (needed(totals).max(named?.len() - away.len()), reason)
     } else if is_quiet(totals) && trend.quiet_for >= rules.calm_for {
         let now = named.map_or(totals.owners, |named| named.len().min(totals.owners));
         (needed(totals).max(now - now.div_ceil(8).min(now)), Reason::Quiet(totals.mean(totals.busy)))
     } else if trend.absent_for.values().any(|&seconds| seconds >= PATIENCE) && kept.len() < nodes.len() {
-        (named?.len(), Reason::Absent)
+        // The load may have added others meanwhile.
+        let enough = needed(totals).max(rules.first_owners).max(kept.len());
+        (enough.min(named?.len() - away.len()), Reason::Absent)
     } else if named == Some(&kept) && trend.struck_for.is_none_or(|seconds| seconds >= rules.calm_for) {
         // Any sooner, each machine that recovers would add to the moves that the next late one causes.
         (kept.len(), Reason::SharedMachines)
     } else {
         return None;
     };
-    let owners = Choice::new(survey, &late, nodes, kept).resize(count).spread().owners;
+    let exchanges = if reason == Reason::SharedMachines { survey.owners_at_once() } else { 0 };
+    let owners = &Choice::new(survey, &late, nodes, kept).resize(count).spread(exchanges).owners | &away;
     let late = &survey.layout.late - &owners;
     (named != Some(&owners))
         .then(|| Plan::new(Layout { owners: Some(owners), late, ..survey.layout.clone() }, reason))
+}
+
+/// The nodes that have their share of the groups. One that has just joined may have claimed a few.
+fn holders(survey: Survey) -> BTreeSet<NodeId> {
+    let held = survey.owners_reports().map(|(node, it)| (node.id, it.workload.groups));
+    let held = held.filter(|&(id, _)| survey.layout.names(id));
+    let most = held.clone().map(|(_, groups)| groups).max().unwrap_or(0);
+    held.filter(|&(_, groups)| groups > most / 4).map(|(id, _)| id).collect()
 }
 
 pub struct Choice<'a> {
@@ -153,10 +169,12 @@ impl<'a> Choice<'a> {
     }
 
     /// Each exchange makes the machines more even, so there is an end to them.
-    fn spread(mut self) -> Self {
+    fn spread(mut self, mut exchanges: usize) -> Self {
         while let [Some((few, best)), Some((many, worst))] = self.best_and_worst()
             && few < many
+            && exchanges > 0
         {
+            exchanges -= 1;
             self.owners.remove(&worst);
             self.owners.insert(best);
         }

@@ -38,6 +38,14 @@ pub enum Reason {
     Order,
 }
 
+impl Reason {
+    /// Whether it is for the load, the data or an absence, which the budget for moves does not hold back.
+    pub(super) fn is_exempt(&self) -> bool {
+        use Reason::*;
+        matches!(self, First | Busy(_) | Full(_) | Quiet(_) | Absent | Needed | Uneven { .. })
+    }
+}
+
 impl fmt::Display for Reason {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {

@@ -9,6 +9,9 @@ use crate::rpc::workload::{Report, Workload};
 /// Data alone adds no owners beyond these. Each writes a log, which costs more than the misses that its cache would save,
 /// and thin logs keep payments waiting.
 const MOST_FOR_DATA: usize = 40;
+/// If even those would hold under half of the data, most lookups that stray over it wait for the bucket however many own.
+/// Its size then asks only for so many, and what is used again decides the rest.
+const FOR_DATA_BEYOND_CACHES: usize = 16;
 
 /// A node that could own.
 #[derive(Clone, Debug)]
@@ -57,6 +60,16 @@ impl<'a> Survey<'a> {
         self.reports().filter(move |(it, _)| self.owners.contains(&it.id))
     }
 
+    /// Those whose groups would be cold elsewhere.
+    pub(super) fn cold_owners(self) -> impl Iterator<Item = NodeId> {
+        self.owners_reports().filter(|(_, it)| it.workload.outgrows_memory).map(|(it, _)| it.id)
+    }
+
+    /// How many owners one map may change, unless it must change more. Each is then priced by itself.
+    pub(super) fn owners_at_once(self) -> usize {
+        if self.cold_owners().next().is_some() { 1 } else { usize::MAX }
+    }
+
     /// Of the whole cluster.
     pub(super) fn rate(self) -> u32 {
         self.reports().map(|(_, it)| it.workload.rate).sum()
@@ -67,15 +80,18 @@ impl<'a> Survey<'a> {
 #[derive(Clone, Copy)]
 pub struct Totals {
     pub owners: usize,
+    /// Those whose places are being kept.
+    away: usize,
     pub load: usize,
     pub busy: usize,
     pub fullness: usize,
+    reuse: usize,
     pub has_all: bool,
 }
 
 impl Totals {
     /// Owners that have not reported are taken to be like the rest, if those are most.
-    pub fn of(survey: Survey) -> Option<Self> {
+    pub fn of(survey: Survey, away: usize) -> Option<Self> {
         let (count, known) = (survey.owners.len(), survey.owners_reports().count());
         if known == 0 || 2 * known < count {
             return None;
@@ -89,19 +105,27 @@ impl Totals {
         let coming = |share: fn(Workload) -> u16| {
             spares.clone().map(|(_, it)| usize::from(share(it.workload))).sum::<usize>()
         };
+        let reuse = |it: Workload| it.reuse.unwrap_or(it.fullness);
         Some(Self {
             owners: count,
+            away,
             // Long statements that queue for one database say nothing of how many more owners would help.
             load: sum(|it| it.load.min(100)) + coming(|it| it.load.min(100)),
             busy: sum(|it| it.busy.max(it.load)),
             fullness: sum(|it| it.fullness) + coming(|it| it.fullness),
+            reuse: sum(reuse) + coming(reuse),
             has_all: known == count,
         })
     }
 
-    /// How many owners would be this `percent` full, as far as that is a reason to have more.
+    /// How many owners would be this `percent` full, as far as that is a reason to have more. A cold spare is no substitute for
+    /// the cache of one that is away.
     pub fn owners_for_data(self, percent: usize) -> usize {
-        self.fullness.div_ceil(percent).min(MOST_FOR_DATA)
+        let owners = match self.fullness > 2 * 100 * MOST_FOR_DATA {
+            true => self.reuse.div_ceil(percent).max(FOR_DATA_BEYOND_CACHES),
+            false => self.fullness.div_ceil(percent),
+        };
+        owners.min(MOST_FOR_DATA).saturating_sub(self.away)
     }
 
     pub fn mean(self, sum: usize) -> u16 {
