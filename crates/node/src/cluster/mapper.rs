@@ -52,6 +52,7 @@ impl Mapper {
                 first_owners: tuning.first_owners,
                 calm_for: tuning.shed_owners_after.as_secs() as u32,
                 has_heirs: false,
+                is_upgraded: !has_maps(),
             },
             reports: Mutex::default(),
             has_reported: Notify::new(),

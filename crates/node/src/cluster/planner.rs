@@ -46,6 +46,8 @@ pub struct Rules {
     pub calm_for: u32,
     /// Whether every node knows [`Layout::hashed_as`].
     pub has_heirs: bool,
+    /// Whether we have served in a format that has no maps.
+    pub is_upgraded: bool,
 }
 
 pub struct Plan {
@@ -74,6 +76,7 @@ pub struct Trend {
     uneven_for: u32,
     out_of_order_for: BTreeMap<GroupId, u32>,
     absent_for: BTreeMap<NodeId, u32>,
+    very_late_for: BTreeMap<NodeId, u32>,
     /// Of those that are struck off.
     steady_for: BTreeMap<NodeId, u32>,
     /// How often each node has lately been struck off, and for how long it has been back.
@@ -125,6 +128,8 @@ impl Trend {
         self.out_of_order_for =
             out_of_order.into_iter().map(|id| next(&self.out_of_order_for, id, true)).collect();
 
+        let very_late = survey.cold_owners().filter(|&id| lateness::stays_very_late(survey, id));
+        self.very_late_for = very_late.map(|id| next(&self.very_late_for, id, true)).collect();
         let is_steady = |id| survey.node(id).is_none_or(|it| lateness::is_steady(survey, it));
         self.steady_for = layout.late.iter().map(|&id| next(&self.steady_for, id, is_steady(id))).collect();
         layout.late.difference(&before.late).for_each(|&id| self.strikes.entry(id).or_default().0 += 1);

@@ -8,7 +8,7 @@ use protocol::{IncarnationId, Member, OwnerMap, Roster, Term};
 use super::*;
 use crate::rpc::workload::{GroupLoad, Lateness, Report, Workload};
 
-const RULES: Rules = Rules { first_owners: 16, calm_for: 600, has_heirs: true };
+const RULES: Rules = Rules { first_owners: 16, calm_for: 600, has_heirs: true, is_upgraded: false };
 
 #[derive(Default)]
 struct Fleet {
@@ -31,6 +31,7 @@ struct Fleet {
     /// Whether the stalls are waits for a processor that only busy threads have.
     is_crowded: bool,
     is_large: bool,
+    is_upgraded: bool,
     sequencer: u64,
     maps: Vec<Reason>,
     moves: usize,
@@ -133,7 +134,9 @@ impl Fleet {
     fn decide(&mut self, owners: &BTreeSet<NodeId>) -> bool {
         let survey = Survey { nodes: &self.nodes, layout: &self.layout, owners };
         self.trend.observe(survey, RULES);
-        let Some(plan) = plan(survey, &self.trend, RULES) else { return false };
+        let Some(plan) = plan(survey, &self.trend, Rules { is_upgraded: self.is_upgraded, ..RULES }) else {
+            return false;
+        };
         self.trend.note(survey, &plan);
         (self.layout, self.sequencer) = (plan.layout, plan.sequencer.map_or(self.sequencer, |it| it.0));
         self.maps.push(plan.reason);
@@ -283,7 +286,7 @@ fn no_weather_moves_more_to_cold_caches_than_the_budget() {
         (fleet.load, fleet.data) = (owners * pick(&[26, 35, 50]) as usize, pick(&[0, 10_000]) as usize);
         let owners = fleet.run(20);
         let (mut moved, mut maps) = (Vec::<(u32, usize)>::new(), fleet.maps.len());
-        let spell = pick(&[5, 30, 200]);
+        let spell = pick(&[30, 200, 400]);
         let mut homes = fleet.all_homes();
         for second in 0..900 {
             for machine in 0..nodes.div_ceil(on_each) {
@@ -317,13 +320,21 @@ fn the_budget_goes_to_the_latest() {
     fleet.run(10);
     fleet.stalls = [(1, 60), (2, 200), (3, 400)].into();
     assert_eq!((fleet.run(590), fleet.late()), (8, vec![3]));
-    assert_eq!((fleet.run(20), fleet.late()), (7, vec![2, 3]));
+    assert_eq!((fleet.run(140), fleet.late()), (7, vec![2, 3]));
 }
 
 #[test]
 fn a_cluster_that_has_data_gives_up_its_owners_slowly() {
-    let mut fleet = Fleet { data: 400, ..Fleet::of(200) };
+    let mut fleet = Fleet { data: 400, is_upgraded: true, ..Fleet::of(200) };
     assert_eq!([1, 600].map(|seconds| fleet.run(seconds)), [200, 175]);
+}
+
+#[test]
+fn databases_that_open_before_the_first_map_make_no_more_owners() {
+    let mut fleet = Fleet { data: 3000, is_large: true, reuse: Some(0), ..Fleet::of(64) };
+    assert_eq!(fleet.run(1), 16);
+    fleet.data = 25_000;
+    assert_eq!(fleet.run(100), 16);
 }
 
 #[test]
@@ -526,8 +537,10 @@ fn data_beyond_memory_leaves_its_warm_disk_only_for_a_great_gain() {
     let home = fleet.homes()[0];
     fleet.stalls.insert(home, 60);
     assert_eq!((fleet.run(100), fleet.moves), (8, 0));
+    fleet.stalls.clear();
+    fleet.run(10);
     fleet.stalls.insert(home, 200);
-    assert_eq!(fleet.run(3), 7);
+    assert_eq!([110, 15].map(|seconds| fleet.run(seconds)), [8, 7]);
 }
 
 #[test]
@@ -615,7 +628,7 @@ fn lateness_that_goes_from_machine_to_machine_uses_up_no_nodes() {
             fleet.stalls = (0..on_each).map(|it| (machine * on_each + it, 200)).collect();
             assert!(fleet.run(20) >= owners - 4, "{nodes}, {turn}: {:?}", fleet.maps);
             let is_left = fleet.owners().iter().all(|it| it.0 / on_each != machine);
-            assert!(is_left || data > 0 && turn > 0, "{nodes}, {turn}");
+            assert_eq!(is_left, data == 0, "{nodes}, {turn}");
             assert!(fleet.late().len() <= 6 * on_each as usize, "{nodes}, {turn}: {:?}", fleet.late());
         }
     }
@@ -648,12 +661,12 @@ fn spares_that_are_late_as_soon_as_they_own_are_not_used_up() {
         (fleet.owners().len(), fleet.late().len(), strikes)
     };
     // Five of forty are an eighth.
-    assert_eq!([50, 500].map(&mut run), [(40, 5, 5), (40, 5, 5)]);
+    assert_eq!([50, 100, 400].map(&mut run), [(40, 0, 0), (40, 5, 5), (40, 5, 5)]);
 }
 
 #[test]
 fn a_machine_that_has_recovered_gets_its_share_of_owners_only_in_calm_times() {
-    let mut fleet = Fleet { load: 400, is_large: true, ..Fleet::on_machines(64, 4) };
+    let mut fleet = Fleet { load: 400, ..Fleet::on_machines(64, 4) };
     fleet.run(1);
     let first = fleet.owners().first().unwrap().0;
     fleet.stalls = [(first, 200)].into();

@@ -21,6 +21,9 @@ use crate::rpc::workload::{Lateness, Workload};
 /// be cold elsewhere. Likewise among nodes that share a machine: they take turns at waiting for its processors, so only what
 /// stops a node whole can tell them apart.
 const VERY_LATE_MILLIS: f32 = 75.0;
+/// It must then have been so for this many seconds. A host withholds processors for up to a minute as a rule, and a cold cache
+/// does more harm than the rest of such a spell.
+const OUTLASTS_A_SPELL: u32 = 120;
 /// One that loses this on average costs a payment about 20 ms. On sixteen virtual machines, good ones lost up to 17 under load.
 const LATE_ON_AVERAGE: f32 = 30.0;
 /// At most one node in so many is struck off for that, so that the rest can take a rise in load without more moves.
@@ -79,6 +82,12 @@ pub fn is_steady(survey: Survey, node: &Candidate) -> bool {
     !was_late && !standard.is_missed_by(it, 0.5)
 }
 
+/// A short lull does not end that.
+pub fn stays_very_late(survey: Survey, id: NodeId) -> bool {
+    let is_late = |node| Some(Standard::beside(survey, node)?.is_far_missed_by(node.workload()?, 0.5));
+    survey.node(id).and_then(is_late).unwrap_or(false)
+}
+
 pub fn is_much_steadier(one: &Candidate, than: &Candidate) -> bool {
     let Some((its, theirs)) = one.workload().zip(than.workload()) else { return false };
     let worst = its.lateness.mean.max(its.lateness.reached_in(2));
@@ -100,8 +109,10 @@ pub fn strike_off(survey: Survey, totals: Totals, trend: &Trend) -> Option<Plan>
         let (standard, lateness) = (Standard::beside(survey, node)?, report.workload.lateness);
         let is_very_late =
             standard.is_far_missed_by(report.workload, 1.0) && lateness.recent() >= share * VERY_LATE_MILLIS;
-        let is_late =
-            is_very_late || standard.is_missed_by(report.workload, 1.0) && !report.workload.outgrows_memory;
+        let is_late = match report.workload.outgrows_memory {
+            true => is_very_late && trend.very_late_for.get(&node.id) >= Some(&OUTLASTS_A_SPELL),
+            false => standard.is_missed_by(report.workload, 1.0),
+        };
         is_late.then_some((node, lateness.usual(), standard, is_very_late))
     }));
     late.sort_by(|one, other| other.3.cmp(&one.3).then(other.1.total_cmp(&one.1)));

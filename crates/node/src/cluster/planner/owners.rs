@@ -50,9 +50,13 @@ pub fn pressure(totals: Totals) -> Option<Reason> {
     }
 }
 
-pub fn needed(totals: Totals) -> usize {
+fn for_load(totals: Totals) -> usize {
     let load = if totals.load > OVERRUN * totals.owners { 2 * totals.load } else { totals.load };
-    load.div_ceil(LOAD_AIM).max(totals.owners_for_data(FULLNESS_AIM)).max(1)
+    load.div_ceil(LOAD_AIM)
+}
+
+pub fn needed(totals: Totals) -> usize {
+    for_load(totals).max(totals.owners_for_data(FULLNESS_AIM)).max(1)
 }
 
 /// Each hop to a busy owner takes longer, and first locks then jam at a lower rate. Avoiding that is not worth a spare's cold
@@ -80,9 +84,9 @@ pub fn resize(survey: Survey, totals: Totals, trend: &Trend, rules: Rules) -> Op
     let (count, reason) = if named.is_none() && nodes.len() > rules.first_owners {
         // A writer that has just come has yet to hear who holds the groups.
         (totals.has_all || trend.mapped_for >= RESTS).then_some(())?;
-        // Where there is much to move, as after an upgrade, it moves a little at a time.
-        let stay = if totals.fullness > 100 { kept.len() } else { 0 };
-        (needed(totals).max(rules.first_owners).max(stay), Reason::First)
+        // After an upgrade there are warm caches to leave, a little at a time. After a start, databases are still being opened.
+        let stay = if rules.is_upgraded && totals.fullness > 100 { kept.len() } else { 0 };
+        (for_load(totals).max(rules.first_owners).max(stay), Reason::First)
     } else if let Some(reason) = pressure(totals).filter(|_| trend.pressed_for >= LASTS) {
         // Without a list, every node owns already.
         (needed(totals).max(named?.len() - away.len()), reason)
