@@ -4,7 +4,7 @@
 
 use std::sync::{Arc, Weak};
 
-use bucket::{Bucket, Created, Listed};
+use bucket::{Bucket, Class, Created, Listed};
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use host::Set;
@@ -436,6 +436,9 @@ impl Archive {
         is_name_free: bool,
     ) -> (Manifest, (u32, Option<Spot>)) {
         let store = &self.shelf.store;
+        // Its database is stopped meanwhile, so it passes the other snapshots.
+        let bucket =
+            if self.is_awaited { store.bucket.at_front(Class::Takeover) } else { store.bucket.clone() };
         loop {
             let size = manifest.root.inline.len() * PAGE_SIZE + size_of_val(manifest.root.recent.extents());
             let head;
@@ -445,7 +448,7 @@ impl Archive {
             let (head_bytes, body_bytes) = (head.len(), body.len() as u64);
             let spot = packer.as_ref().filter(|_| is_name_free).and_then(|packer| packer.add(&key, &body));
             OptionFuture::from(packer.take().map(Packer::finish)).await;
-            if spot.is_some() || store.bucket.create(&key, body).await == Created::Ours {
+            if spot.is_some() || bucket.create(&key, body).await == Created::Ours {
                 store.count(|totals| {
                     totals.snapshots += 1;
                     totals.bucket_bytes_written += body_bytes;

@@ -4,16 +4,21 @@
 //! Nobody serves the group meanwhile, so whatever can take long is done first, and all the rest has one deadline. The taker
 //! [fetches](super::head_starts) what we have in memory before we stop. The last snapshot is one request, and the taker
 //! reads it while the lease is on its way. So writes wait for two round trips once the shard has settled, and reads for one.
+//! A [window] bounds how much is on its way at once.
+
+mod window;
 
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use bucket::Bucket;
 use futures::{FutureExt, future::join_all};
 use host::{Host, TICK};
+use pages::PAGE_SIZE;
 use protocol::{
     Arrival, Clock, IncarnationId, Lease, Log, Members, Record, Settlement, ShardId, Ticket, VOTE_TIME,
 };
 
+use self::window::{SHARD_BYTES, Share, Window};
 use super::{
     group::Group,
     notifier::Notifier,
@@ -47,7 +52,7 @@ pub const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const PAUSE_ROUND_TRIPS: u32 = 8;
 
 /// A shard with more changes than this gets a snapshot while it is still served.
-const MOST_DIRTY_BYTES: usize = 1 << 20;
+const MOST_DIRTY_BYTES: usize = 128 << 10;
 /// Its taker fetches so many pages for each transaction a second, which is what they touch in some ten seconds, up to a limit.
 const PAGES_FOR_EACH: f32 = 80.0;
 const MOST_PAGES: usize = 64 << 10;
@@ -76,6 +81,7 @@ pub struct Handovers {
     shards: Arc<Shards>,
     pub notifier: Arc<Notifier>,
     pub underway: Underway,
+    window: Window,
 }
 
 impl Handovers {
@@ -104,23 +110,57 @@ impl Handovers {
             shards: shards.clone(),
             notifier: notifier.clone(),
             underway: Underway::default(),
+            window: Window::new(&cx.host, &cx.bucket, cx.shared.budget.dirty),
         }
     }
 
-    pub async fn hand_over(&self, group: &Group, to: IncarnationId, reason: Reason) -> Result<(), Refusal> {
+    /// Waits for the group's turn, and only then asks for its `taker`, since that may be a minute later. With none, it stays.
+    pub async fn hand_over_in_turn(
+        &self,
+        group: &Group,
+        taker: impl FnOnce() -> Option<IncarnationId>,
+    ) -> Result<(), Refusal> {
+        let share = self.window.enter(|| self.bytes_of(group)).await;
+        let Some(to) = taker().filter(|_| !group.state.lock().has_passed_on) else { return Ok(()) };
+        self.hand_over(group, to, Reason::Membership, &share).await
+    }
+
+    /// For a group whose clients are waiting for the move.
+    pub async fn hand_over_now(
+        &self,
+        group: &Group,
+        to: IncarnationId,
+        reason: Reason,
+    ) -> Result<(), Refusal> {
+        self.hand_over(group, to, reason, &self.window.join(self.bytes_of(group))).await
+    }
+
+    fn bytes_of(&self, group: &Group) -> usize {
+        let changes = self.shards.open_in(group).into_iter().map(|it| it.state.lock().unpublished_bytes());
+        changes.map(|bytes| bytes + SHARD_BYTES).sum::<usize>().max(SHARD_BYTES)
+    }
+
+    async fn hand_over(
+        &self,
+        group: &Group,
+        to: IncarnationId,
+        reason: Reason,
+        share: &Share<'_>,
+    ) -> Result<(), Refusal> {
         if self.can_wait(reason) && self.host.now() < group.state.lock().stays_until {
             return Err(Cause::Moving.into());
         }
         // A node that is cut off from the bucket still answers pings, and looks invitingly idle.
         self.peers.call(to, Request::Confirm).await.map_err(|_| Cause::Unreachable)?.result?;
-        all(self.shards.open_in(group).iter().map(|shard| self.prepare_both(shard, to, reason))).await?;
+        all(self.shards.open_in(group).iter().map(|shard| self.prepare_both(shard, to, reason, share)))
+            .await?;
         self.host.timeout(STALLS_LAST, self.outwait_stalls()).await;
 
         if mem::replace(&mut group.state.lock().has_handover, true) {
             return Err(Cause::Moving.into());
         }
         let call_off = || group.state.lock().has_handover = false;
-        let shards = self.stop_and_empty(group, reason).await.inspect_err(|_| call_off())?;
+        let shards = self.stop_and_empty(group, reason, share).await.inspect_err(|_| call_off())?;
         let _counted = self.count(to).inspect_err(|_| {
             resume(group, &shards);
             call_off();
@@ -144,7 +184,7 @@ impl Handovers {
                 (self.peers.clone(), self.expect(shard, next.records.get(&shard.id), Vec::new()));
             self.host.duty(async move { drop(peers.call(to, expect).await) });
         }
-        if !next.claim(&self.bucket).await {
+        if !share.time(share.round_trips(1.5), next.claim(&self.bucket)).await {
             self.log.end("a successor claimed a group that we were handing over");
             return Err(Cause::Fenced.into());
         }
@@ -176,7 +216,12 @@ impl Handovers {
 
     /// Returns the group's open shards. One that turns out to be in the middle of an upload stays stopped, so that it
     /// begins no other, and the rest serve until that has ended.
-    async fn stop_and_empty(&self, group: &Group, reason: Reason) -> Result<Vec<Arc<Shard>>, Refusal> {
+    async fn stop_and_empty(
+        &self,
+        group: &Group,
+        reason: Reason,
+        share: &Share<'_>,
+    ) -> Result<Vec<Arc<Shard>>, Refusal> {
         // Or a group whose snapshots are all slow would be stopped again and again, and never move.
         let (usual, late) = (self.longest_pause(reason), group.state.lock().late_handovers);
         let pause = usual.saturating_mul(2u32.saturating_pow(late)).min(ANSWER_DEADLINE).max(usual);
@@ -191,7 +236,7 @@ impl Handovers {
                 if reason == Reason::SlowLog
                     || self.host.timeout(LONGEST_PAUSE / 4, uploads()).await.is_some()
                 {
-                    return all(shards.iter().map(|shard| self.empty_log(shard, reason))).await;
+                    return all(shards.iter().map(|shard| self.empty_log(shard, reason, share))).await;
                 }
                 resume(group, shards.iter().filter(|shard| uploaded(shard).now_or_never().is_some()));
                 uploads().await;
@@ -224,12 +269,14 @@ impl Handovers {
         shard: &Arc<Shard>,
         to: IncarnationId,
         reason: Reason,
+        share: &Share<'_>,
     ) -> Result<(), Refusal> {
         let may_warm = has_maps() && reason != Reason::SlowLog && to != self.log.writer();
         let (rounds, patience) =
             if self.can_wait(reason) { (MOST_ROUNDS, LONGEST_PAUSE) } else { (1, LONGEST_PAUSE / 4) };
         for _ in 0..rounds {
-            self.prepare(shard, reason).await?;
+            let dirty_bytes = shard.state.lock().unpublished_bytes();
+            self.prepare(shard, reason, share).await?;
             let rate = shard.state.lock().traffic.rate(self.host.now());
             let most = if may_warm { MOST_PAGES.min((rate * PAGES_FOR_EACH) as usize) } else { 0 };
             let pages = shard.settled().state.working_set(most).await;
@@ -237,12 +284,16 @@ impl Handovers {
                 break;
             }
             let record = shard.group.state.lock().directory.records.get(&shard.id).cloned();
-            let fetching = self.peers.call(to, self.expect(shard, record.as_ref(), pages));
+            let allowed = time_for(pages.len() * PAGE_SIZE);
+            let fetching =
+                share.time(allowed, self.peers.call(to, self.expect(shard, record.as_ref(), pages)));
             let is_warm = match self.host.timeout(patience, fetching).await {
                 Some(response) => response.map_err(|_| Cause::Unreachable)?.result.is_ok(),
                 None => false,
             };
-            if is_warm && shard.state.lock().unpublished_bytes() <= MOST_DIRTY_BYTES {
+            // One that changes as fast as we prepare it gains nothing by another round.
+            let left_bytes = shard.state.lock().unpublished_bytes();
+            if is_warm && (left_bytes <= MOST_DIRTY_BYTES || left_bytes > dirty_bytes / 2) {
                 break;
             }
         }
@@ -262,7 +313,7 @@ impl Handovers {
     }
 
     /// Does what can be done while we still serve, and fails if we would stop serving in vain.
-    async fn prepare(&self, shard: &Arc<Shard>, reason: Reason) -> Result<(), Refusal> {
+    async fn prepare(&self, shard: &Arc<Shard>, reason: Reason, share: &Share<'_>) -> Result<(), Refusal> {
         let can_wait = self.can_wait(reason);
         if reason != Reason::SlowLog {
             let patience = if can_wait { self.longest_pause(reason) } else { LONGEST_OUTAGE };
@@ -282,7 +333,8 @@ impl Handovers {
             return Err(damage);
         }
         if dirty_bytes > MOST_DIRTY_BYTES || can_wait && self.snapshotter.is_link_crowded() {
-            self.snapshotter.snapshot(shard).await?;
+            share.time(time_for(dirty_bytes), self.snapshotter.snapshot(shard)).await?;
+            share.shrink_to(self.bytes_of(&shard.group));
             // The next snapshot would be late too, with nobody serving the group meanwhile.
             if can_wait && self.host.now() - began > time_for(dirty_bytes) {
                 return Err(Cause::BucketSlow.into());
@@ -300,7 +352,7 @@ impl Handovers {
     }
 
     /// Nobody will read this epoch's log, so a snapshot must hold all of it.
-    async fn empty_log(&self, shard: &Arc<Shard>, reason: Reason) -> Result<(), Refusal> {
+    async fn empty_log(&self, shard: &Arc<Shard>, reason: Reason, share: &Share<'_>) -> Result<(), Refusal> {
         if !has_logged(shard) {
             drop(self.health.within_deadline(shard.archive.lock()).await?);
             return Ok(());
@@ -322,7 +374,7 @@ impl Handovers {
                 return Err(Cause::Moving.into());
             }
         }
-        self.snapshot_in_time(shard).await?;
+        share.time(share.round_trips(2.0), self.snapshot_in_time(shard)).await?;
         self.health.within_deadline(self.notifier.await_published(&shard.id)).await?;
         // Another thread may be slow to mark an entry durable.
         let state = shard.state.lock();

@@ -76,10 +76,6 @@ impl Meter {
         workload.load.max(workload.busy)
     }
 
-    pub fn lateness(&self) -> f32 {
-        self.last.lock().0.lateness.recent()
-    }
-
     /// Returns once there is a measurement that its one caller has not waited for yet.
     pub async fn measured(&self) {
         self.measured.notified().await;

@@ -4,14 +4,13 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
     pin::pin,
     sync::Arc,
     time::Duration,
 };
 
 use bucket::{Bucket, LONGEST_WAIT, Likeness};
-use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::future::join_all;
 use host::{Host, Instant, TICK};
 use protocol::{Arrival, GroupId, IncarnationId, Log, Members, Roster, ShardId, keys};
 
@@ -41,16 +40,10 @@ const MOVES_PER_ROUND: usize = 32;
 /// pause to show in the p99.
 const ROUND_SHARE: f32 = 0.03;
 const ROUND_RATE: f32 = 100.0;
-/// Staying does more harm than many pauses at once from so many milliseconds of lateness, or this percentage of load.
-const HURRY_MILLIS: f32 = 120.0;
+/// Staying does more harm than many pauses at once from this percentage of load.
 const HURRY_LOAD: u16 = 85;
-/// How many shards are on their way at once in such a hurry. It begins with the fewest, and makes more
-/// while they are prompt.
-const AT_ONCE_IN_A_HURRY: RangeInclusive<usize> = 128..=512;
 /// A node that is leaving begins no handover after this. The quietest shards are left to be claimed.
 const LEAVE_WITHIN: Duration = Duration::from_secs(20);
-const AT_ONCE_WHEN_LEAVING: RangeInclusive<usize> = 16..=128;
-const PROMPT_MOVE: Duration = Duration::from_millis(800);
 
 /// A write that takes no longer than this is prompt.
 const PROMPT_WRITE: Duration = Duration::from_millis(500);
@@ -120,9 +113,13 @@ impl Placement {
             let home = roster.home_of(group.id, |_| true)?;
             (!may_stay && self.can_take(home) && !self.court.relieves(home)).then_some(home)
         };
-        let send = |group: Arc<Group>| async move {
-            let Some(home) = home(&group) else { return };
-            let _ = self.handovers.hand_over(&group, home, Reason::Membership).await;
+        // Those that are still in line when the homes change wait for the next round.
+        let is_current = || {
+            self.members.roster().homes_changed_at == roster.homes_changed_at && !self.members.is_leaving()
+        };
+        let send = async |group: Arc<Group>, goes_on: &(dyn Fn() -> bool + Sync)| {
+            let taker = || if is_current() && goes_on() { home(&group) } else { None };
+            let _ = self.handovers.hand_over_in_turn(&group, taker).await;
         };
         let mut groups = self.meter.last_active();
         groups.retain(|it| {
@@ -130,16 +127,11 @@ impl Placement {
         });
         groups.retain(|it| home(&it.group).is_some());
         // Payments wait for a late node for as long as it has a busy database.
-        let is_pressed = self.meter.strain() > HURRY_LOAD;
-        if roster.map.is_some() && (is_pressed || roster.is_late(self.me)) {
-            let is_in_a_hurry = is_pressed || self.meter.lateness() >= HURRY_MILLIS;
-            let at_once = if is_in_a_hurry { AT_ONCE_IN_A_HURRY } else { AT_ONCE_WHEN_LEAVING };
-            let goes_on = |_: &_| {
-                self.members.roster().homes_changed_at == roster.homes_changed_at
-                    && (roster.is_late(self.me) || self.meter.strain() > HURRY_LOAD)
-            };
+        let is_in_a_hurry = || roster.is_late(self.me) || self.meter.strain() > HURRY_LOAD;
+        if roster.map.is_some() && is_in_a_hurry() {
             groups.sort_by_key(|it| Reverse(it.rate as u32));
-            return self.move_all(groups.into_iter().take_while(goes_on), at_once, send).await;
+            join_all(groups.into_iter().map(|it| send(it.group, &is_in_a_hurry))).await;
+            return;
         }
         let most = if roster.map.is_some() {
             ROUND_RATE.max(ROUND_SHARE * self.meter.rate() as f32)
@@ -152,7 +144,7 @@ impl Placement {
             (shards, rate) = (shards + it.shards, rate + it.rate);
             fits
         };
-        join_all(groups.into_iter().take_while(fits).map(|it| send(it.group))).await;
+        join_all(groups.into_iter().take_while(fits).map(|it| send(it.group, &|| true))).await;
     }
 
     /// Gives every group away while our log lies on a slow server of the bucket. No peer does better at that log's keys,
@@ -191,7 +183,7 @@ impl Placement {
     /// We are cordoned only once that has worked. If our log never answers us, we must be free to be replaced.
     async fn flee(&self, group: &Group) {
         if let Some(to) = self.members.roster().home_of(group.id, |node| self.can_take(node))
-            && self.handovers.hand_over(group, to, Reason::SlowLog).await.is_ok()
+            && self.handovers.hand_over_now(group, to, Reason::SlowLog).await.is_ok()
             && !self.members.roster().is_cordoned(self.me)
         {
             self.peers.cordon().await;
@@ -211,7 +203,7 @@ impl Placement {
         }
         let this = self.clone();
         seen_through(&self.host, async move {
-            this.handovers.hand_over(&group, this.me, Reason::Membership).await
+            this.handovers.hand_over_now(&group, this.me, Reason::Membership).await
         })
         .await
     }
@@ -313,43 +305,16 @@ impl Placement {
                 if attempt > 0 {
                     self.host.sleep(STALLS_LAST).await;
                 }
-                let Some(to) = self.members.roster().home_of(group.id, |node| self.can_take(node)) else {
-                    return;
+                let taker = || {
+                    let is_in_time = self.host.now() < ends;
+                    self.members.roster().home_of(group.id, |node| is_in_time && self.can_take(node))
                 };
-                if self.handovers.hand_over(&group, to, Reason::Membership).await.is_ok() {
+                if self.handovers.hand_over_in_turn(&group, taker).await.is_ok() {
                     return;
                 }
             }
         };
         // One that was dropped half way would be served by nobody until we had gone.
-        self.move_all(groups.into_iter().take_while(|_| self.host.now() < ends), AT_ONCE_WHEN_LEAVING, leave)
-            .await;
-    }
-
-    /// Keeps a number of shards on their way that is within `range`.
-    async fn move_all<F: Future<Output = ()>>(
-        &self,
-        mut groups: impl Iterator<Item = Active>,
-        range: RangeInclusive<usize>,
-        leave: impl Fn(Arc<Group>) -> F,
-    ) {
-        let (mut moving, mut shards_moving, mut at_once) = (FuturesUnordered::new(), 0, *range.start());
-        let timed = |Active { group, shards, .. }| {
-            let (began, left) = (self.host.now(), leave(group));
-            left.map(move |()| (self.host.now() - began, shards))
-        };
-        loop {
-            while shards_moving < at_once
-                && let Some(next) = groups.next()
-            {
-                shards_moving += next.shards;
-                moving.push(timed(next));
-            }
-            let Some((took, shards)) = moving.next().await else { return };
-            shards_moving -= shards;
-            // Handovers that wait for the same processors, or the same bucket, only lengthen each other's pauses.
-            at_once = if took < PROMPT_MOVE { at_once + shards } else { at_once.saturating_sub(shards) };
-            at_once = at_once.clamp(*range.start(), *range.end());
-        }
+        join_all(groups.into_iter().map(|it| leave(it.group))).await;
     }
 }

@@ -1,0 +1,97 @@
+//! What clients wait while many databases with unpublished changes leave a node, and what their new owner holds.
+
+use std::{cell::Cell, time::Duration};
+
+use futures::{StreamExt, future::join_all, join, stream};
+use lab::bucket::Capacity;
+use sim::{Cluster, Executor, Setup};
+use stores::Latency;
+
+const SECOND: Duration = Duration::from_secs(1);
+/// A row of about a kilobyte that compresses to half.
+const NOTE: &str = "(SELECT string_agg(md5(random()::text || g || h), '') FROM generate_series(1, 30) h)";
+
+/// Only a move, or a want of memory, makes these nodes take a snapshot.
+fn on_nodes(seed: u64, nodes: usize, memory_bytes: usize, story: impl AsyncFnOnce(&Cluster)) {
+    let executor = Executor::new(seed);
+    let mut setup = Setup::draw(&executor.dice);
+    (setup.shape.nodes, setup.bucket_latency, setup.network_latency) = (nodes, Latency::S3, SECOND / 1000);
+    (setup.pages, setup.cache_bytes, setup.memory_bytes) =
+        (pages::Tuning::default(), memory_bytes / 4, memory_bytes);
+    setup.node = node::Tuning {
+        snapshot_after: 3600 * SECOND,
+        snapshot_bytes: 1 << 40,
+        threads_may_block: false,
+        ..node::Tuning::default()
+    };
+    executor.make_work_free();
+    let cluster = Cluster::new(&executor, setup);
+    let ended = executor.block_on(async {
+        join_all(cluster.machines().map(|node| cluster.join(node))).await;
+        cluster.sleep(4 * SECOND).await;
+        story(&cluster).await;
+    });
+    let panic = executor.first_panic();
+    executor.clear();
+    assert_eq!((ended, panic), (Some(()), None), "seed {seed}");
+}
+
+/// Through node 0, until it commits. Returns how long that took.
+async fn send(cluster: &Cluster, sql: &str) -> Duration {
+    let began = cluster.world.now();
+    let commits = async || match async { cluster.log_in(0).await?.query(sql).await }.await {
+        Err(failure) if failure.code() == Some("40001") => false,
+        ended => ended.map(|_| true).unwrap(),
+    };
+    assert!(cluster.until(60 * SECOND, commits).await, "{sql}");
+    cluster.world.now() - began
+}
+
+/// Each has up to so many rows, which have all gone through the log.
+async fn create_merchants(cluster: &Cluster, count: usize, most_rows: usize) -> Vec<String> {
+    let names = Vec::from_iter((0..count).map(|number| format!("m{number}")));
+    let create = async |name: &String| {
+        let tables = format!("CREATE TABLE {name}.notes (note text); CREATE TABLE {name}.t AS SELECT 0 AS n");
+        send(cluster, &format!("CREATE DATABASE {name}; {tables}")).await;
+        for _ in 0..cluster.dice.within(0..most_rows / 30) {
+            send(cluster, &format!("INSERT INTO {name}.notes SELECT {NOTE} FROM generate_series(1, 30) g"))
+                .await;
+        }
+    };
+    stream::iter(&names).for_each_concurrent(20, create).await;
+    names
+}
+
+#[test]
+fn a_wave_of_moves_on_a_narrow_link_stops_no_database_for_the_uploads_of_others() {
+    for seed in 0..2 {
+        on_nodes(seed, 2, 1 << 30, async |cluster| {
+            let names = create_merchants(cluster, 80, 600).await;
+            cluster.sleep(5 * SECOND).await;
+            let bandwidth = cluster.dice.pick(&[3_000_000, 5_000_000]);
+            cluster.bucket.link.resize(Capacity { bandwidth: Some(bandwidth), ..Capacity::default() });
+            let is_over = Cell::new(false);
+            let longest_wait = async |name: &String| {
+                let (moves, mut longest) = (cluster.owner_of(name) == Some(1), Duration::ZERO);
+                while !is_over.get() {
+                    cluster.sleep(cluster.dice.up_to(SECOND / 2)).await;
+                    longest = longest.max(send(cluster, &format!("UPDATE {name}.t SET n = n + 1")).await);
+                }
+                (moves, longest)
+            };
+            let leave = async {
+                cluster.sleep(2 * SECOND).await;
+                let began = cluster.world.now();
+                cluster.shut_down(1).await;
+                is_over.set(true);
+                cluster.world.now() - began
+            };
+            let (waits, took) = join!(join_all(names.iter().map(longest_wait)), leave);
+            let [of_moved, of_others] = [true, false]
+                .map(|moves| waits.iter().filter(|it| it.0 == moves).map(|it| it.1).max().unwrap());
+            let figures =
+                format!("seed {seed}, {bandwidth} B/s: {of_moved:?} and {of_others:?}, of {took:?}");
+            assert!(of_moved < 3 * SECOND / 5 && of_others < 2 * SECOND / 5, "{figures}");
+        });
+    }
+}
