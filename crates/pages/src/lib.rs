@@ -90,7 +90,7 @@ pub use purge::trees::{Siblings, TreeWalk};
 pub use rows::{Rows, in_transaction, without_rows};
 pub use shipping::{Detached, Logged, Pieces};
 pub use shrunk::Shrunk;
-pub use staging::{Staging, is_staged};
+pub use staging::{Staging, is_staged, unstaged_bytes};
 pub use standby::Standby;
 pub use store::{CacheConfig, CacheStats, Checked, PageStore};
 pub use trail::Miss;

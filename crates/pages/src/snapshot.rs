@@ -92,7 +92,7 @@ impl Contents {
 }
 
 /// Pages that one GET brings.
-struct Run {
+pub struct Run {
     object: Object,
     /// In order of both.
     pages: Vec<(Span, PageNumber)>,
@@ -103,6 +103,12 @@ struct Run {
 impl Run {
     fn frames(&self) -> Range<usize> {
         usize::from(self.pages[0].0.frame)..usize::from(self.pages[self.pages.len() - 1].0.frame) + 1
+    }
+
+    /// What loading it holds, in pages: the bytes that it reads, and the pages that it makes of them.
+    pub fn weight(&self) -> usize {
+        let read = self.object.range_of(self.frames());
+        (read.end - read.start) as usize / PAGE_SIZE + self.pages.len()
     }
 
     /// Whether its pages are less than half of their frames.
@@ -408,6 +414,28 @@ impl Snapshot {
         Ok(found)
     }
 
+    /// The requests that would bring those of `numbers`, which are in order, that are neither in memory nor in the manifest.
+    pub async fn runs_for(&self, numbers: &[PageNumber]) -> Result<Vec<Run>, PageError> {
+        let (root, mut framed) = (self.root().await?, Vec::new());
+        for (&number, place) in numbers.iter().zip(self.places(&root, numbers).await?) {
+            if let Place::Frame(object, span) = place
+                && self.shelf.peek_page(Key(object, number)).is_none()
+            {
+                framed.push((object, span, number));
+            }
+        }
+        Ok(self.narrow_if_rationed(self.plan(&root, framed, Urgency::Bulk)?, Urgency::Bulk))
+    }
+
+    fn narrow_if_rationed(&self, runs: Vec<Run>, urgency: Urgency) -> Vec<Run> {
+        let store = &self.shelf.store;
+        if store.is_rationed() || urgency == Urgency::Bulk && store.prefetcher.was_rationed(store.host.now())
+        {
+            return runs.into_iter().flat_map(Run::without_waste).collect();
+        }
+        runs
+    }
+
     /// Reads only their pages' records, from the disk. What that fails to give is loaded like any other run.
     async fn load_records(
         &self,
@@ -444,12 +472,8 @@ impl Snapshot {
         Ok(found)
     }
 
-    async fn load_runs(&self, mut runs: Vec<Run>, urgency: Urgency) -> Result<Vec<(Key, Page)>, PageError> {
-        let store = &self.shelf.store;
-        if store.is_rationed() || urgency == Urgency::Bulk && store.prefetcher.was_rationed(store.host.now())
-        {
-            runs = runs.into_iter().flat_map(Run::without_waste).collect();
-        }
+    async fn load_runs(&self, runs: Vec<Run>, urgency: Urgency) -> Result<Vec<(Key, Page)>, PageError> {
+        let mut runs = self.narrow_if_rationed(runs, urgency);
         if urgency == Urgency::Guess {
             let worthwhile = self.shelf.store.tuning.frame_pages.min(16);
             runs.retain(|run| run.pages.len() >= worthwhile);
@@ -504,7 +528,7 @@ impl Snapshot {
         Ok(runs)
     }
 
-    async fn load_run(&self, run: Run, urgency: Urgency) -> Result<Vec<(Key, Page)>, PageError> {
+    pub async fn load_run(&self, run: Run, urgency: Urgency) -> Result<Vec<(Key, Page)>, PageError> {
         let (frames, Run { object, pages, is_narrow }) = (run.frames(), run);
         let (first, last) = (pages[0].0, pages[pages.len() - 1].0);
         let is_on_disk = self.shelf.store.retain_on_disk(&object, frames.start);

@@ -323,7 +323,7 @@ pub(crate) fn rest_of(logged: &[u8]) -> Option<Rest> {
 }
 
 /// About how long the delta is that a log entry stands for.
-pub(crate) fn unstaged_bytes(logged: &[u8]) -> usize {
+pub fn unstaged_bytes(logged: &[u8]) -> usize {
     let pointer = pointer_in(logged).and_then(|it| envelope::unwrap("", it).ok());
     let Some(Pointer { pages, rest }) = pointer else { return logged.len() };
     let pieces = if let Rest::Stored(_, pieces) = rest { pieces } else { Vec::new() };

@@ -173,6 +173,10 @@ pub struct PageStore {
     full_capacity: u64,
     /// Pages held beside the cache for scans, as permits.
     pub(crate) read_ahead: Arc<Semaphore>,
+    /// How many that is in all.
+    pub(crate) most_read_ahead: usize,
+    /// Held by the [working set](crate::working_set) whose turn it is to take some of those.
+    pub(crate) warming: tokio::sync::Mutex<()>,
     /// Pages held for the next attempts of transactions that have missed often, as permits.
     pub(crate) held: Arc<Semaphore>,
     /// The same for those that have missed only a few times.
@@ -221,13 +225,16 @@ impl PageStore {
             disk
         });
         let read_ahead_pages = config.memory_bytes / 8 / PAGE_FOOTPRINT;
+        // With less than a neighbourhood no guess is worth its request, and a large write goes page by page.
+        let most_read_ahead = read_ahead_pages.max(tuning.neighbourhood_pages as usize);
         let compacting = (config.memory_bytes / 2).clamp(LEAST_COMPACTING, MOST_COMPACTING);
         let memory = cache::memory(config.memory_bytes - read_ahead_pages * PAGE_FOOTPRINT);
         Arc::new(Self {
             full_capacity: memory.capacity(),
             memory,
-            // With less than a neighbourhood no guess is worth its request, and a large write goes page by page.
-            read_ahead: Arc::new(Semaphore::new(read_ahead_pages.max(tuning.neighbourhood_pages as usize))),
+            read_ahead: Arc::new(Semaphore::new(most_read_ahead)),
+            most_read_ahead,
+            warming: tokio::sync::Mutex::default(),
             held: Arc::new(Semaphore::new((2 * read_ahead_pages).max(fetch::MAX_HELD_PAGES))),
             looked_up: Arc::new(Semaphore::new(read_ahead_pages.max(LEAST_LOOKED_UP_PAGES))),
             prefetcher: Prefetcher::new((config.memory_bytes / 4).min(MOST_DISK_BACKLOG / 2)),

@@ -1,12 +1,14 @@
 //! Passing what one node has of a shard in memory to the node that is to serve it next.
 //!
 //! Only page numbers travel. The next owner reads the pages from the bucket, so a wrong list costs only time.
+//! Hundreds of shards may come at once, so what is on its way takes from the node's one allowance for reading ahead.
 
 use std::collections::VecDeque;
 
-use host::Set;
+use host::{POLL_EVERY, Set};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use crate::{Image, PageError, btree, page::PageNumber, snapshot::Cursor, store::Urgency};
+use crate::{Image, PageError, PageStore, btree, page::PageNumber, snapshot::Cursor, store::Urgency};
 
 /// A tree that is far larger than memory has this many pages looked for, for each that may be listed.
 const LOOKS_FOR_EACH: usize = 16;
@@ -62,12 +64,43 @@ impl Image {
         let store = &base.shelf.store;
         numbers.retain(|&number| self.is_stored(number));
         numbers.truncate((store.pages_in_memory_at_most() / CACHE_SHARE) as usize);
-        for numbers in numbers.chunks(PAGES_AT_ONCE).take_while(|_| !store.is_rationed()) {
+        let at_once = PAGES_AT_ONCE.min(store.most_read_ahead.div_ceil(8));
+        let mut loads = Vec::new();
+        for numbers in numbers.chunks(at_once).take_while(|_| !store.is_rationed()) {
             let mut numbers = numbers.to_vec();
             numbers.sort_unstable();
             numbers.dedup();
-            base.load(&*base.root().await?, &numbers, Urgency::Bulk).await?;
+            let runs = base.runs_for(&numbers).await?;
+            let _turn = store.warming.lock().await;
+            for run in runs.into_iter().take_while(|_| !store.is_rationed()) {
+                let room = store.await_read_ahead(run.weight()).await;
+                // A read goes on if we give up, so its room must be held until it has ended.
+                let (base, (done, loaded)) = (base.clone(), oneshot::channel());
+                store.host.spawn(async move {
+                    let _ = done.send(base.load_run(run, Urgency::Bulk).await.map(drop));
+                    drop(room);
+                });
+                loads.push(loaded);
+            }
+        }
+        for loaded in loads {
+            loaded.await.unwrap_or(Ok(()))?;
         }
         Ok(())
+    }
+}
+
+impl PageStore {
+    /// Half is left for scans. They never wait for theirs, so a place in the semaphore's own queue would leave them none.
+    async fn await_read_ahead(&self, pages: usize) -> OwnedSemaphorePermit {
+        let pages = pages.min(self.most_read_ahead / 4);
+        loop {
+            if self.read_ahead.available_permits() >= pages + self.most_read_ahead / 2
+                && let Ok(room) = self.read_ahead.clone().try_acquire_many_owned(pages as u32)
+            {
+                return room;
+            }
+            self.host.sleep(POLL_EVERY).await;
+        }
     }
 }

@@ -95,3 +95,32 @@ fn a_wave_of_moves_on_a_narrow_link_stops_no_database_for_the_uploads_of_others(
         });
     }
 }
+
+/// Each node has about its share of changes, so the last would have eight times that.
+#[test]
+fn a_survivor_replays_no_more_changes_than_it_has_memory_for() {
+    const MEMORY: usize = 24 << 20;
+    for seed in 0..2 {
+        on_nodes(seed, 8, MEMORY, async |cluster| {
+            let names = create_merchants(cluster, 120, 180).await;
+            let changes = |node| cluster.status(node).map_or(0, |it| it.dirty_bytes);
+            assert!(cluster.machines().map(changes).sum::<usize>() > MEMORY / 2);
+            cluster.machines().skip(1).for_each(|node| cluster.kill(node));
+            let (is_over, mut most) = (Cell::new(false), 0);
+            let read_all = async {
+                let read = async |name| send(cluster, &format!("SELECT count(*) FROM {name}.notes")).await;
+                let waits = join_all(names.iter().map(read)).await;
+                is_over.set(true);
+                waits.into_iter().max().unwrap()
+            };
+            let watch = async {
+                while !is_over.get() {
+                    cluster.sleep(SECOND / 100).await;
+                    most = most.max(changes(0));
+                }
+            };
+            let (longest, ()) = join!(read_all, watch);
+            assert!(most < MEMORY / 5 && longest < 10 * SECOND, "seed {seed}: {most} bytes, and {longest:?}");
+        });
+    }
+}

@@ -104,7 +104,7 @@ impl Inspector {
     pub async fn recover(&self, shard: &ShardId) -> Result<(Image, Version), Damage> {
         let (bucket, recovery, snapshots) = (&self.bucket, &self.recovery, &Snapshotted(&self.pages));
         let rebuild = Rebuild { bucket, recovery, snapshots, peers: &Alone, shard, epoch: Epoch(u64::MAX) };
-        let rebuilt = async { rebuild.run(&self.record_of(shard).await?, None).await };
+        let rebuilt = async { rebuild.run(&self.record_of(shard).await?, None, |_| async {}).await };
         let rebuilt = rebuilt.instrument(tracing::info_span!("in_memory_only")).await?;
         Lack::check(self.lacks.iter().filter(|it| it.shard == *shard), last_stamp(&rebuilt))?;
         let (archive, mut image) = rebuilt.snapshot.state;

@@ -186,20 +186,19 @@ impl Backpressure {
         let fullness = |bytes: usize, hurried, most: usize| {
             bytes.saturating_sub(hurried) as f64 / (most - hurried) as f64
         };
-        let dirty = |excused| {
-            fullness(backlog.dirty_bytes().saturating_sub(excused), budget.dirty, budget.most_dirty)
-        };
+        let dirty = |bytes| fullness(bytes, budget.dirty, budget.most_dirty);
         let window = self.window.load(Relaxed) as f64;
         let (window, fullness, used) = match route {
             Route::Log => {
-                // Loads are held back by the other queue, so all that they have dirtied counts for little here.
-                let excused = backlog.loaded_bytes().saturating_sub((budget.most_dirty - budget.dirty) / 2);
+                let dirty = dirty(backlog.dirty_bytes_but_for_loads(budget));
                 let uncompacted =
                     fullness(self.log.uncompacted_bytes(), budget.compaction, budget.most_uncompacted);
-                (window, dirty(excused).max(uncompacted), self.log.pending_bytes())
+                (window, dirty.max(uncompacted), self.log.pending_bytes())
             }
             // Twice the window, so that the next upload is ready when one ends.
-            Route::Staged => (2.0 * window, dirty(0), self.health.staging_bytes.load(Relaxed)),
+            Route::Staged => {
+                (2.0 * window, dirty(backlog.dirty_bytes()), self.health.staging_bytes.load(Relaxed))
+            }
         };
         let overfill = match route {
             Route::Log => self.log.pending_large_bytes().min(MOST_OVERFILL),

@@ -33,6 +33,7 @@ pub mod pins;
 pub mod placement;
 pub mod purge;
 pub mod readers;
+mod replays;
 pub mod row_locks;
 pub mod run;
 pub mod sharing;

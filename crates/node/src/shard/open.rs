@@ -20,6 +20,7 @@ use super::{
     group::Group,
     head_starts::{Expected, HeadStarts},
     lock_transfers::LockTransfers,
+    replays::Replays,
     row_locks::RowLocks,
     snapshots::Snapshotter,
     state::{Shard, database_in},
@@ -74,6 +75,7 @@ pub struct Shards {
     lock_transfers: Arc<LockTransfers>,
     slots: RwLock<Map<ShardId, Slot>>,
     opened: Notify,
+    replays: Replays,
     pub head_starts: Arc<HeadStarts>,
 }
 
@@ -101,6 +103,7 @@ impl Shards {
             lock_transfers: lock_transfers.clone(),
             slots: RwLock::default(),
             opened: Notify::new(),
+            replays: Replays::new(cx, snapshotter),
             head_starts: HeadStarts::new(cx),
         })
     }
@@ -334,7 +337,8 @@ impl Shards {
         let rebuild =
             Rebuild { bucket, recovery, snapshots, peers: &*self.recovery, shard: id, epoch: group.epoch };
         let Expected { head_start, rates } = self.head_starts.take(id).await;
-        let mut rebuilt = rebuild.run(&record, head_start).await;
+        let replay = self.replays.begin();
+        let mut rebuilt = rebuild.run(&record, head_start, |bytes| replay.make_room(bytes)).await;
         if self.shared.config.has_been_standby
             && let Ok(found) = &rebuilt
             && let Err(lack) =

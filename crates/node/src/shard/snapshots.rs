@@ -28,6 +28,7 @@ use super::{
     storage::Snapshotted,
 };
 use crate::{
+    budget::Budget,
     proof::Prover,
     rpc::{
         message::Reply,
@@ -71,8 +72,10 @@ impl Backlog {
         self.dirty_bytes.load(Ordering::Relaxed)
     }
 
-    pub fn loaded_bytes(&self) -> usize {
-        self.loaded_bytes.load(Ordering::Relaxed)
+    /// Loads have a queue of their own that holds them back, so all that they have dirtied counts for little against others.
+    pub fn dirty_bytes_but_for_loads(&self, budget: &Budget) -> usize {
+        let counted = (budget.most_dirty - budget.dirty) / 2;
+        self.dirty_bytes().saturating_sub(self.loaded_bytes.load(Ordering::Relaxed).saturating_sub(counted))
     }
 
     pub(super) fn waiting(&self) -> Vec<Arc<Shard>> {

@@ -63,6 +63,10 @@ impl Snapshots for Snapshotted<'_> {
         sql::condemned().delta_from(&Image::empty())
     }
 
+    fn unstaged_bytes(&self, logged: &[u8]) -> usize {
+        pages::unstaged_bytes(logged)
+    }
+
     async fn unstage(&self, shard: &ShardId, logged: Bytes) -> Result<Bytes, Damage> {
         match pages::is_staged(&logged) {
             true => Box::pin(self.0.unstage(&keys::shard(shard), logged)).await.map_err(trouble),

@@ -50,6 +50,9 @@ pub trait Snapshots: Sync {
     /// The delta that turns the empty shard into the stand-in for one that is to be dropped.
     fn stand_in(&self) -> Bytes;
 
+    /// About how long the full change is that a log entry's delta stands for.
+    fn unstaged_bytes(&self, logged: &[u8]) -> usize;
+
     /// Turns the delta in a log entry into the full change. The entry of a large change holds only the
     /// names of the objects in which it was staged.
     fn unstage(&self, shard: &ShardId, logged: Bytes) -> impl Future<Output = Result<Bytes, Damage>> + Send;
@@ -106,13 +109,16 @@ pub struct Rebuild<'a, S, P> {
 
 impl<S: Snapshots, P: RecoveryPeers> Rebuild<'_, S, P> {
     /// The state in which the epoch begins. An object may also be missing because a later owner has deleted it.
-    pub async fn run(
+    ///
+    /// Before it reads any changes, it awaits `make_room` with the bytes that it expects them to have in all.
+    pub async fn run<Room: Future>(
         &self,
         record: &Record,
         head_start: Option<HeadStart<S::State>>,
+        make_room: impl Fn(usize) -> Room,
     ) -> Result<Rebuilt<S::State>, Damage> {
         let (record, damage) = match self.resolve(record).await {
-            Ok(resolved) => match self.replay_logs(resolved.clone(), head_start).await {
+            Ok(resolved) => match self.replay_logs(resolved.clone(), head_start, make_room).await {
                 Ok(rebuilt) => return Ok(rebuilt),
                 Err(damage) => (resolved, damage),
             },
@@ -208,18 +214,21 @@ impl<S: Snapshots, P: RecoveryPeers> Rebuild<'_, S, P> {
         }
     }
 
-    async fn replay_logs(
+    async fn replay_logs<Room: Future>(
         &self,
         mut record: Record,
         head_start: Option<HeadStart<S::State>>,
+        make_room: impl Fn(usize) -> Room,
     ) -> Result<Rebuilt<S::State>, Damage> {
         let logs = self.logs_of(&record).await?;
+        make_room(logs.iter().map(|(_, log)| log.bytes_after(self.shard, record.covered)).sum()).await;
         let (snapshot, entries) = self.read(&mut record, &logs, head_start).await?;
         // An entry is missing from a log only if recovery has put a seal in the place of its batch.
         let (chain, version) = replay(snapshot.version, entries.into_iter().flatten()).map_err(|lost| {
             let log = logs.iter().find(|(epoch, _)| *epoch == lost.epoch);
             Damage::Missing(log.map_or_else(|| keys::snapshots(self.shard), |(_, log)| log.first_seal()))
         })?;
+        make_room(chain.iter().map(|entry| self.snapshots.unstaged_bytes(&entry.delta)).sum()).await;
         Ok(Rebuilt { snapshot, changes: self.unstage(chain).await?, version })
     }
 

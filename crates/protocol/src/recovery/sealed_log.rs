@@ -100,6 +100,12 @@ impl SealedLog {
         self.chunks.iter().map(|(shard, chunks)| (shard, chunks.iter().map(|chunk| chunk.length).sum()))
     }
 
+    /// The same for one shard, whose snapshot is `covered` up to there.
+    pub(crate) fn bytes_after(&self, shard: &ShardId, covered: Version) -> usize {
+        let chunks = self.chunks.get(shard).into_iter().flatten();
+        chunks.filter(|chunk| chunk.last > covered).map(|chunk| chunk.length as usize).sum()
+    }
+
     /// The snapshot for whose sake the log has dropped entries of `shard`. A later one will do as well.
     pub(crate) fn holding(&self, shard: &ShardId) -> Option<(Holding, Option<Summary>)> {
         Some((*self.holdings.get(shard)?, self.summaries.get(shard).copied()))
