@@ -54,6 +54,8 @@ pub struct Tuning {
     pub inline_steps: u64,
     /// For a simulation, in which transactions would otherwise reach a lane one by one. With it, every write goes to its lane.
     pub lane_delay: Duration,
+    /// Off only in a simulation, where payments then go as they do until an upgrade to format 15 is finished.
+    pub takes_shortcuts: bool,
     /// Whether long statements may block their thread on a page miss. A simulation has one thread.
     pub threads_may_block: bool,
     /// For a simulation, whose one thread is never held up between two awaits as a real one can be.
@@ -77,6 +79,7 @@ impl Default for Tuning {
             purge_after: Duration::from_secs(24 * 3600),
             most_open: None,
             lane_delay: Duration::ZERO,
+            takes_shortcuts: true,
             threads_may_block: true,
             stall_after_reserving: None,
             planted_bug: None,

@@ -56,7 +56,10 @@ impl Handler for Incarnation {
             _ => {
                 let work = match request {
                     Request::Owner { task: Task::Step { .. }, .. } => Work::Steps,
-                    Request::Owner { task: Task::Coordinate(..) | Task::Lock(..), .. } => Work::Payments,
+                    Request::Owner {
+                        task: Task::Coordinate(..) | Task::Lock(..) | Task::LockAnd(..),
+                        ..
+                    } => Work::Payments,
                     _ => Work::Node,
                 };
                 self.host.spawn_for(work, async move {
@@ -381,7 +384,7 @@ impl Incarnation {
                 }
                 let ordered = self.shared.clock.ordered();
                 if let Some(shard) = &shard
-                    && shard.awaits_stamp_within(ordered)
+                    && shard.stamps.awaits_within(ordered)
                     && task.reads_present()
                 {
                     Box::pin(shard.await_ordered(&self.host, ordered)).await;
@@ -404,8 +407,10 @@ impl Incarnation {
             Task::Run(part, _) if !part.may_write() && shard.state.lock().tenure != Tenure::Left => {
                 return Ok(());
             }
-            Task::Lock(bid, _) if !bid.wait.is_first() => return Err(Need::OpenShard.into()),
-            Task::Run(..) | Task::Coordinate(_) | Task::Lock(..) | Task::Rehearse(_) => {}
+            Task::Lock(bid, _) | Task::LockAnd(bid, ..) if !bid.wait.is_first() => {
+                return Err(Need::OpenShard.into());
+            }
+            Task::Run(..) | Task::Coordinate(_) | Task::Lock(..) | Task::LockAnd(..) | Task::Rehearse(_) => {}
             _ => return Ok(()),
         }
         let patience = OUTLASTS_A_HANDOVER.saturating_sub(deadline.spent(self.host.now()));
@@ -441,14 +446,19 @@ impl Incarnation {
             return Response { result, heat: shard.map(|shard| shard.heat()) };
         }
         let shard = shard.expect("only a plan goes on without its shard");
-        let may_commit =
-            !task.is_repeatable() && !matches!(task, Task::Step { .. }) || matches!(task, Task::Apply(_));
+        let may_commit = !task.is_repeatable() && !matches!(task, Task::Step { .. } | Task::LockAnd(..))
+            || matches!(task, Task::Apply(_));
         // They are boxed to keep this future small.
         let result = match task {
             // Requests that a cut held up arrive long after their caller left, and nobody would release these locks.
-            Task::Lock(..) if cancel.initialized() => Err(Refusal::Canceled),
+            Task::Lock(..) | Task::LockAnd(..) if cancel.initialized() => Err(Refusal::Canceled),
             Task::Lock(bid, place) => {
-                Box::pin(self.health.unless_canceled(cancel, self.participant.lock(&shard, bid, place))).await
+                Box::pin(self.health.unless_canceled(cancel, self.participant.lock(&shard, bid, place, None)))
+                    .await
+            }
+            Task::LockAnd(bid, place, shortcut) => {
+                let lock = self.participant.lock(&shard, bid, place, Some(shortcut));
+                Box::pin(self.health.unless_canceled(cancel, lock)).await
             }
             Task::Rehearse(bid) => {
                 Box::pin(self.health.unless_canceled(cancel, self.participant.rehearse(&shard, bid))).await

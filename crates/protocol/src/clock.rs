@@ -25,7 +25,7 @@ use host::{Host, Instant};
 use parking_lot::Mutex;
 
 use self::leaps::{Leaps, Sighting};
-use crate::names::Timestamp;
+use crate::names::{Remainder, Timestamp};
 
 /// How far the wall clock may be ahead of our estimate of the bucket's. That estimate is up to three seconds late,
 /// since a listing counts whole seconds and we make one every 1.4 s.
@@ -103,8 +103,13 @@ impl Clock {
 
     /// The moment of a new write.
     pub fn stamp(&self) -> Timestamp {
+        self.stamp_with(None)
+    }
+
+    pub fn stamp_with(&self, remainder: Option<Remainder>) -> Timestamp {
         let wall = self.wall().0;
-        let after = |latest: u64| wall.max(latest.saturating_add(1));
+        let least = |latest: u64| wall.max(latest.saturating_add(1));
+        let after = |latest| remainder.map_or(least(latest), |it| it.round_up(least(latest)));
         Timestamp(after(self.latest.update(SeqCst, SeqCst, after)))
     }
 

@@ -48,8 +48,8 @@ pub use membership::{
     Beat, LEASE_TERM, Layout, Location, Member, Members, OwnerMap, Roster, StoredMaps, upgrade,
 };
 pub use names::{
-    Decision, Epoch, GroupId, IncarnationId, NodeId, Position, ShardId, SnapshotId, Term, Timestamp, TxnId,
-    Version,
+    Decision, Epoch, GroupId, IncarnationId, NodeId, Position, Remainder, ShardId, SnapshotId, Term,
+    Timestamp, TxnId, Version,
 };
 pub use ownership::{
     Arrival, Chores, Directory, HeadStart, Lease, Opened, Rebuild, Rebuilt, Record, Recovered, Snapshots,

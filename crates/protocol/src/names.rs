@@ -155,6 +155,27 @@ impl Timestamp {
     }
 }
 
+/// What is left of a stamp when it is divided by [`Self::COUNT`]. Stamps with different ones differ, whichever nodes chose them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remainder(u8);
+
+impl Remainder {
+    pub const COUNT: u64 = 64;
+
+    pub fn of(number: u64) -> Self {
+        Self((number % Self::COUNT) as u8)
+    }
+
+    pub fn and_all_others(self) -> impl Iterator<Item = Self> {
+        (0..Self::COUNT).map(move |step| Self::of(u64::from(self.0) + step))
+    }
+
+    /// The first number from `least` on that has it.
+    pub(crate) fn round_up(self, least: u64) -> u64 {
+        least.saturating_add(u64::from(self.0).wrapping_sub(least) % Self::COUNT)
+    }
+}
+
 /// Snapshots are ordered by their writer's epoch, then by its own count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SnapshotId {

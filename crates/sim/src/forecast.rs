@@ -3,11 +3,7 @@
 //! Work takes no time here unless it is [asked to](crate::processors), so these are the waits of the protocol alone. A busy machine cannot disturb them, and a
 //! real cluster can only add to them.
 
-use std::{
-    cell::{Cell, RefCell},
-    fmt,
-    time::Duration,
-};
+use std::{cell::RefCell, collections::BTreeMap, fmt, time::Duration};
 
 use bucket::{DOLLARS_PER_GET, DOLLARS_PER_PUT_OR_LIST};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
@@ -98,7 +94,8 @@ pub struct Forecast {
 pub struct Figures {
     /// Of reads, writes and payments, each in order.
     waits: [Vec<Duration>; 3],
-    refused: usize,
+    /// By their reason.
+    refused: BTreeMap<String, usize>,
     aborted: u64,
     toll: Option<Toll>,
     /// Empty unless the nodes were restarted.
@@ -127,7 +124,7 @@ impl Figures {
 
     /// How many tries were refused, or followed an abort.
     pub fn setbacks(&self) -> u64 {
-        self.refused as u64 + self.aborted
+        self.refused.values().sum::<usize>() as u64 + self.aborted
     }
 
     /// How often a group got a new lease. Each has a witness.
@@ -165,8 +162,10 @@ impl fmt::Display for Figures {
         writeln!(
             f,
             "in ms at p50/p99/p99.9. {} tries were refused, and {} followed an abort",
-            self.refused, self.aborted
+            self.refused.values().sum::<usize>(),
+            self.aborted
         )?;
+        self.refused.iter().try_for_each(|(reason, count)| writeln!(f, "{count} because {reason}"))?;
         writeln!(
             f,
             "{:?} of those kinds took over {LIMIT:?}, and groups moved {} times",
@@ -251,7 +250,7 @@ impl Forecast {
         });
         let totals_at = async |moment| {
             world.sleep_until(moment).await;
-            (cluster.bucket.census(), cluster.bucket.bytes_written(), clients.refused.get())
+            (cluster.bucket.census(), cluster.bucket.bytes_written(), clients.refused.take())
         };
         let restart = async {
             world.sleep_until(from).await;
@@ -287,7 +286,7 @@ impl Forecast {
             commits_by_second: commits.take(),
             p99_by_second: by_second.take().iter().map(|waits| percentile(waits, 99)).collect(),
             maps: map.iter().flat_map(|it| it.reasons.values().cloned()).collect(),
-            refused: after.2 - before.2,
+            refused: after.2,
             aborted: cluster.cascaded_aborts(),
             toll: clients.toll.take(),
             requests,
@@ -308,7 +307,7 @@ struct Clients<'a> {
     weights: Vec<f64>,
     /// What each merchant should have, and how far transactions with unknown outcomes may have moved that.
     cents: RefCell<Vec<(i64, u64)>>,
-    refused: Cell<usize>,
+    refused: RefCell<BTreeMap<String, usize>>,
     toll: RefCell<Option<Toll>>,
 }
 
@@ -333,7 +332,7 @@ impl<'a> Clients<'a> {
             pool: Semaphore::new(connections.unwrap_or(usize::MAX).clamp(1, Semaphore::MAX_PERMITS)),
             weights,
             cents: cents.into(),
-            refused: Cell::new(0),
+            refused: RefCell::default(),
             toll: RefCell::default(),
         }
     }
@@ -379,7 +378,16 @@ impl<'a> Clients<'a> {
         loop {
             match self.attempt(sql).await {
                 Err(Failure::NeverSent(_)) => {}
-                Err(failure) if failure.code() == Some("40001") => self.refused.update(|count| count + 1),
+                Err(failure) if failure.code() == Some("40001") => {
+                    let reason = failure
+                        .to_string()
+                        .rsplit([':', '"'])
+                        .next()
+                        .unwrap_or_default()
+                        .trim_matches([',', ' '])
+                        .to_string();
+                    *self.refused.borrow_mut().entry(reason).or_default() += 1;
+                }
                 Err(failure) if matches!(failure, Failure::Unknown(_)) || failure.code() == Some("40003") => {
                     for &(merchant, cents) in legs {
                         self.cents.borrow_mut()[merchant].1 += cents.unsigned_abs();

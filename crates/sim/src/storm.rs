@@ -90,6 +90,9 @@ enum Blow {
 /// Every abort ends a term, if the story's setup says so.
 pub use storm as storm_of_short_terms;
 
+/// Payments go as they do beside the last release.
+pub use storm as storm_without_shortcuts;
+
 /// Chores keep their usual pace, and pages are deleted all the same, if the setup says so.
 pub use storm as storm_at_the_usual_pace;
 

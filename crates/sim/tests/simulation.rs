@@ -124,6 +124,7 @@ mod long_storm {
         ids_follow_balances_in_a_storm: 1_000..1_800,
         storm_of_lives: 1_000..1_640,
         storm_of_short_terms: 1_000..7_400,
+        storm_without_shortcuts: 1_000..2_600,
         storm_at_the_usual_pace: 1_000..7_400,
         storm_of_errands: 1_000..7_400,
         storm_of_large_transactions: 1_000..7_400,

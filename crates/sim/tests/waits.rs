@@ -73,3 +73,10 @@ fn carrying_that_resumes_on_a_narrow_link_finds_its_queue_early() {
 fn known_bug_uploads_crowd_the_log_on_a_link_with_little_to_spare() {
     forecast("--rate 5000 --seconds 100 --bandwidth 3MB", 250, 250);
 }
+
+/// They meet as often as 40,000 merchants' would at 500,000 tx/s. With each first lock held alone, the p99 was over 2 s.
+#[test]
+fn first_locks_do_not_jam_behind_long_round_trips() {
+    let flags = "--nodes 16 --only-payments --merchants 200 --seconds 4 --hop-micros 6500 --rate 36000";
+    assert_eq!(forecast(flags, 0, 280).setbacks(), 0);
+}

@@ -243,8 +243,8 @@ impl Client {
                 let (shard, creates) = match &task {
                     // The last attempt may have shown another of its shards to be the busiest.
                     Task::Coordinate(plan) => {
-                        let busiest = incarnation.coordinator.locking.busiest(plan);
-                        (&busiest.shard, busiest.creates)
+                        let part = incarnation.coordinator.locking.coordinating(plan);
+                        (&part.shard, part.creates)
                     }
                     _ => (shard, creates),
                 };

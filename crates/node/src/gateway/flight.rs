@@ -61,8 +61,11 @@ impl Flight {
             None if incarnation.pacing.may_apply() => return None,
             None => None,
         };
-        let part =
-            if let [only] = &plan.parts[..] { only } else { incarnation.coordinator.locking.busiest(&plan) };
+        let part = if let [only] = &plan.parts[..] {
+            only
+        } else {
+            incarnation.coordinator.locking.coordinating(&plan)
+        };
         let node = incarnation.router.route(&part.shard).usual(incarnation.me)?;
         (!plan.parts.iter().any(|part| incarnation.router.is_troubled(&part.shard))).then_some(())?;
         let mut admitted = Ok(());

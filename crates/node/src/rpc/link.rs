@@ -222,7 +222,9 @@ impl Link {
         waiting: impl FnOnce() -> Waiting,
     ) -> Result<(Arc<Outbox>, u64), Duration> {
         let purpose = match request {
-            Request::Prepare { .. } | Request::Owner { task: Task::Lock(..), .. } => Purpose::Pressing,
+            Request::Prepare { .. } | Request::Owner { task: Task::Lock(..) | Task::LockAnd(..), .. } => {
+                Purpose::Pressing
+            }
             Request::Owner { task, .. } if task.begins().is_some() => Purpose::Beginning,
             _ => Purpose::Other,
         };

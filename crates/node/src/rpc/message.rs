@@ -6,7 +6,7 @@ use front::{Reads, Terms, tie_answers};
 use pages::{Fork, Logged, Pinned};
 use protocol::{
     Cut, Decision, DecisionQuery, DecisionReport, Epoch, Frontier, GroupId, IncarnationId, Position,
-    Proposal, ShardId, Stored, Term, Timestamp, TxnId,
+    Proposal, Remainder, ShardId, Stored, Term, Timestamp, TxnId,
 };
 use serde::{Deserialize, Serialize};
 use sql::{Answer, Description, Reservation, Shortage, Statement};
@@ -38,6 +38,27 @@ pub struct Bid {
     pub coordinator: IncarnationId,
     /// The term that the prepare will probably be in.
     pub term: Option<Term>,
+}
+
+/// What comes with a lock, so that a payment needs fewer round trips.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Shortcut {
+    /// It is the first of two, and its coordinator is here. Others [may share it](crate::shard::company).
+    Share,
+    /// It is the last. Unless its owner sees reason to ask first, it stamps the transaction and prepares.
+    Prepare(Offer),
+}
+
+/// What [`Request::Prepare`] says, as far as the other parts have settled that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    pub txn: TxnId,
+    pub has_failed: bool,
+    pub reached: usize,
+    pub has_slow_voter: bool,
+    pub voters: Vec<IncarnationId>,
+    /// For the stamp, if the first lock is shared.
+    pub remainder: Option<Remainder>,
 }
 
 /// The prepare is durable.
@@ -86,7 +107,7 @@ pub enum StartPoint {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Task {
     Run(Arc<Part>, Goal),
-    /// Given to the owner of the busiest shard, which then holds its lock for no round trip.
+    /// Given to the owner that [should coordinate](crate::txn::locking::Locking::coordinating).
     Coordinate(Arc<Plan>),
     /// Run the part with no lock, and keep the result for the `Lock` that follows.
     Rehearse(Bid),
@@ -164,6 +185,8 @@ pub enum Task {
     Prove(Token),
     /// Reply once every joint snapshot holds that version, unless it is rewound.
     AwaitEffect(Token),
+    /// From format 15.
+    LockAnd(Bid, Place, Shortcut),
 }
 
 impl Task {
@@ -205,25 +228,29 @@ impl Task {
     pub fn runs_in_present(&self) -> bool {
         match self {
             Self::Step { part, .. } => part.all_statements().next().is_some(),
-            Self::Run(..) | Self::Coordinate(_) | Self::Lock(..) | Self::Copy(_) | Self::Reserve(..) => true,
+            Self::Run(..) | Self::Coordinate(_) | Self::Copy(_) | Self::Reserve(..) => true,
+            Self::Lock(..) | Self::LockAnd(..) => true,
             _ => false,
         }
     }
 
     /// The latest time of day that its client's node has given to the new statements of its first part.
     pub fn dated(&self) -> Option<Timestamp> {
-        let part = match self {
-            Self::Run(part, ..) | Self::Step { part, .. } => part,
-            Self::Coordinate(plan) => plan.parts.first()?,
-            _ => return None,
-        };
-        part.statements.last().map(|it| Timestamp::from_micros(it.now.saturating_add(it.elapsed)))
+        match self {
+            Self::Run(part, ..) | Self::Step { part, .. } => part.dated(),
+            Self::Coordinate(plan) => plan.parts.first()?.dated(),
+            _ => None,
+        }
     }
 
     /// What its deadline leaves for its shard to be opened. A lock must not wait for that, and a plan opens all its shards together.
     pub fn patience_for_opening(&self, left: Duration) -> Option<Duration> {
         match self {
-            Self::Lock(bid, place) if !(bid.wait.is_first() && place.leads) => None,
+            Self::Lock(bid, place) | Self::LockAnd(bid, place, _)
+                if !(bid.wait.is_first() && place.leads) =>
+            {
+                None
+            }
             Self::Coordinate(..) => None,
             Self::Lock(bid, _) | Self::Rehearse(bid) | Self::Insist(bid) => Some(bid.wait.patience.min(left)),
             _ => Some(left),
@@ -236,7 +263,7 @@ impl Task {
         match self {
             Self::Step { .. } | Self::Reserve(..) | Self::Copy(_) => false,
             // The transaction may have moved on by the time that the first arrives.
-            Self::Repin { .. } => false,
+            Self::Repin { .. } | Self::LockAnd(..) => false,
             Self::Changes(_) | Self::SecureDrop | Self::Insist(_) | Self::Apply(_) => true,
             Self::Window(..) | Self::Share(_) | Self::Prove(_) | Self::AwaitEffect(_) => true,
             Self::Run(part, ..) => !part.may_write(),
@@ -263,7 +290,7 @@ impl Task {
             Self::Copy(_) => true,
             Self::Changes(_) | Self::SecureDrop | Self::Insist(_) | Self::Apply(_) => false,
             Self::Step { .. } | Self::Window(..) | Self::Repin { .. } | Self::Share(_) => false,
-            Self::Prove(_) | Self::AwaitEffect(_) => false,
+            Self::Prove(_) | Self::AwaitEffect(_) | Self::LockAnd(..) => false,
             Self::Open | Self::OpenToDrop | Self::Frontier | Self::Pin { .. } | Self::Snapshot { .. } => {
                 false
             }
@@ -388,6 +415,7 @@ impl Request {
         match task {
             Task::Run(part, ..)
             | Task::Lock(Bid { part, .. }, _)
+            | Task::LockAnd(Bid { part, .. }, ..)
             | Task::Rehearse(Bid { part, .. })
             | Task::Insist(Bid { part, .. }) => Some(part.tenant()),
             Task::Step { part, .. } | Task::Reserve(part, _) | Task::ReadPast(part, _) => Some(part.tenant()),
@@ -589,6 +617,10 @@ pub enum Reply {
     Slice(Box<Shipment>),
     /// A standby has only a stand-in for the database, for this reason. From format 15.
     LeftOut(String),
+    /// As `Locked`, for a lock that may be shared. The stamp must have this remainder. From format 15, as is the next.
+    LockedInCompany(Results, Option<Term>, Remainder),
+    /// The offer was taken. Its [`Request::Prepare`] only asks for the vote.
+    Stamped(Results, Timestamp),
 }
 
 impl Reply {
@@ -605,9 +637,10 @@ impl Reply {
             Self::Results(results) | Self::Pinned(results, _) | Self::Anchored(results, _) => {
                 results.tie(reservation)
             }
-            Self::Locked(results, _) | Self::Provisional(results, _) => {
-                tie_answers(&mut results.answers, reservation)
-            }
+            Self::Locked(results, _)
+            | Self::LockedInCompany(results, ..)
+            | Self::Stamped(results, _)
+            | Self::Provisional(results, _) => tie_answers(&mut results.answers, reservation),
             _ => {}
         }
     }

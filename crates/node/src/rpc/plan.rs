@@ -157,6 +157,11 @@ impl Part {
         self.earlier.iter().map(|step| &step.statement).chain(&self.statements)
     }
 
+    /// When its last new statement came to its client's node.
+    pub fn dated(&self) -> Option<Timestamp> {
+        self.statements.last().map(|it| Timestamp::from_micros(it.now.saturating_add(it.elapsed)))
+    }
+
     /// Of its text and arguments.
     pub fn size_in_bytes(&self) -> usize {
         self.all_statements().map(|it| it.size_in_bytes()).sum()

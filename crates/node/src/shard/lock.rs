@@ -17,10 +17,12 @@ use std::{
 };
 
 use host::Instant;
+use pages::Image;
 use parking_lot::Mutex;
-use protocol::Timestamp;
+use protocol::Term;
 use tokio::sync::Notify;
 
+use super::company::{Door, Member};
 use crate::rpc::place::{Rank, Waiter};
 
 /// A transaction's first lock is granted next once this many other waiters have been put before it, or more if
@@ -38,14 +40,9 @@ pub struct Lock {
     slow_holds_ended: AtomicU64,
     /// See [`Guard::spare_lockers`].
     spares_lockers: AtomicBool,
-    /// While it is held for a coordinator, a moment that the transaction's stamp will be above. Otherwise zero.
-    /// It has [`HAS_STAMP`] set once the prepare has arrived.
-    stamp_floor: AtomicU64,
-    stamped: Notify,
     waiters: Mutex<Waiters>,
+    door: Door,
 }
-
-const HAS_STAMP: u64 = 1 << 63;
 
 /// In the order in which their transactions began, so that one which had to plan again keeps its place.
 type Queue = BTreeMap<(Instant, u64), Arc<Notify>>;
@@ -111,7 +108,7 @@ impl Waiters {
     }
 }
 
-pub struct Guard(Arc<Lock>);
+pub struct Guard(Arc<Lock>, Option<Member>);
 
 impl Lock {
     /// A transaction's first lock does not go ahead of those who hold others. One that had given up on them
@@ -122,7 +119,7 @@ impl Lock {
     }
 
     fn take_if_free(self: &Arc<Self>) -> Option<Guard> {
-        (!self.held.swap(true, Ordering::SeqCst)).then(|| Guard(self.clone()))
+        (!self.held.swap(true, Ordering::SeqCst)).then(|| Guard(self.clone(), None))
     }
 
     /// The holder's rank, which is [`Rank::LAST`] unless it has said otherwise.
@@ -151,28 +148,24 @@ impl Lock {
         }
     }
 
-    /// Waits until no coordinator that holds the lock can still append a prepare at or before `moment`. Our clock
-    /// must have reached that moment, so that those who come later cannot either.
-    pub async fn stamped_through(&self, moment: Timestamp) {
+    /// Shares the lock, if it has a [company](super::company). A first lock would make that last longer, so it goes ahead of nobody.
+    pub fn try_join(self: &Arc<Self>, waiter: Waiter) -> Option<Guard> {
+        if waiter == Waiter::First && self.waiting() > 0 { None } else { self.join(waiter) }
+    }
+
+    /// Shares it with the next company.
+    pub async fn join_next(self: &Arc<Self>, waiter: Waiter) -> Guard {
         loop {
-            match (self.stamped.notified(), self.awaits_stamp_within(moment)) {
-                (stamped, true) => stamped.await,
-                _ => return,
+            self.door.opened().await;
+            if let Some(guard) = self.join(waiter) {
+                return guard;
             }
         }
     }
 
-    pub fn awaits_stamp_within(&self, moment: Timestamp) -> bool {
-        let floor = self.stamp_floor.load(Ordering::SeqCst) & !HAS_STAMP;
-        (1..moment.0).contains(&floor)
-    }
-
-    /// Has the holder's prepare refused if it is stamped within `moment`, unless it has arrived already.
-    pub fn refuse_stamp_within(&self, moment: Timestamp) {
-        let raise = |floor| (1..moment.0).contains(&floor).then_some(moment.0);
-        if self.stamp_floor.try_update(Ordering::SeqCst, Ordering::SeqCst, raise).is_ok() {
-            self.stamped.notify_waiters();
-        }
+    fn join(self: &Arc<Self>, waiter: Waiter) -> Option<Guard> {
+        (self.rank() > Rank::SLOW).then_some(())?;
+        Some(Guard(self.clone(), Some(self.door.join(waiter == Waiter::First)?)))
     }
 
     pub fn waiting(&self) -> usize {
@@ -203,14 +196,18 @@ impl Lock {
 }
 
 impl Guard {
-    /// For a coordinator's lock, before the coordinator hears that it has it. `floor` is our clock.
-    pub fn expect_stamp_above(&self, floor: Timestamp) {
-        self.0.stamp_floor.store(floor.0.max(1), Ordering::SeqCst);
+    /// Opens it to a company, unless it has one. Its part has given `image`.
+    pub fn share(self, term: Option<Term>, image: &Image) -> Self {
+        let lock = self.0.clone();
+        if self.1.is_some() {
+            self
+        } else {
+            Self(lock.clone(), Some(lock.door.open(self, term, image.clone())))
+        }
     }
 
-    /// Whether a prepare with this stamp may be appended.
-    pub fn accept_stamp(&self, stamp: Timestamp) -> bool {
-        self.0.stamp_floor.fetch_or(HAS_STAMP, Ordering::SeqCst) < stamp.0
+    pub fn member(&self) -> Option<&Member> {
+        self.1.as_ref()
     }
 
     /// For a definition that holds it at [`Rank::SLOW`]. Those who lock rows need not wait for its end.
@@ -218,8 +215,12 @@ impl Guard {
         self.0.spares_lockers.store(true, Ordering::SeqCst);
     }
 
+    /// A company has the lowest of its members'.
     pub fn set_rank(&self, rank: Rank) {
-        self.0.demotion.store(Rank::LAST.0 - rank.0, Ordering::SeqCst);
+        match self.1 {
+            None => self.0.demotion.store(Rank::LAST.0 - rank.0, Ordering::SeqCst),
+            Some(_) => _ = self.0.demotion.fetch_max(Rank::LAST.0 - rank.0, Ordering::SeqCst),
+        }
         if rank < Rank::LAST {
             self.0.demoted.notify_waiters();
         }
@@ -228,15 +229,16 @@ impl Guard {
 
 impl Drop for Guard {
     fn drop(&mut self) {
+        // Its company has the lock.
+        if self.1.is_some() {
+            return;
+        }
         let rank = self.0.rank();
         if rank == Rank::SLOW {
             self.0.slow_holds_ended.fetch_add(1, Ordering::SeqCst);
             self.0.spares_lockers.store(false, Ordering::SeqCst);
         }
         self.set_rank(Rank::LAST);
-        if self.0.stamp_floor.swap(0, Ordering::SeqCst) != 0 {
-            self.0.stamped.notify_waiters();
-        }
         self.0.held.store(false, Ordering::SeqCst);
         let mut waiters = self.0.waiters.lock();
         if Rank::SLOW < rank && rank < Rank::LAST {

@@ -49,6 +49,8 @@ pub struct Job {
     must_recall: bool,
     recalled: Option<Recalled>,
     pub has_rehearsed: bool,
+    /// Whether it takes the lock [in company](super::company), if there is one.
+    pub may_share: bool,
     has_asked_for_thread: bool,
     /// How long it has waited for threads and for the lock.
     waited: Duration,
@@ -77,6 +79,7 @@ impl Job {
             must_recall: false,
             recalled: None,
             has_rehearsed: false,
+            may_share: false,
             has_asked_for_thread: false,
             waited: Duration::ZERO,
             rehearsal: None,
@@ -339,7 +342,7 @@ impl Locker {
         // Any other holder is done in microseconds.
         let _shown =
             shard.lock.slow_write().map(|_| self.runner.show(&job.part, sql::Occupation::DatabaseLock));
-        let (lock, now) = (shard.lock(&self.host, wait).await?, self.host.now());
+        let (lock, now) = (shard.lock_or_share(&self.host, wait, job.may_share).await?, self.host.now());
         job.part.spend(|spent| spent.on_locks += now - began);
         job.waited += now - began;
         if now - began >= LEAST_COUNTED_WAIT {

@@ -19,6 +19,7 @@ use super::{
     habit::Habit,
     lock::{Guard, Lock},
     merging::MergeSize,
+    stamps::Stamps,
     write_rate::Debt,
 };
 use crate::config::Tuning;
@@ -61,6 +62,7 @@ pub struct Shard {
     pub habit: Habit,
     pub merge_size: MergeSize,
     pub(super) lock: Arc<Lock>,
+    pub stamps: Arc<Stamps>,
     /// Made when the first is taken.
     pub row_locks: std::sync::OnceLock<Arc<super::row_locks::RowLocks>>,
     /// Roles that may only read the database queue here, so that at most one of them is ahead of a writer.
@@ -220,6 +222,7 @@ impl Shard {
             habit: Habit::default(),
             merge_size: MergeSize::default(),
             lock: Arc::default(),
+            stamps: Arc::default(),
             row_locks: Default::default(),
             guests: Default::default(),
             rebuilds: tokio::sync::Semaphore::new(REBUILDS_AT_ONCE),
@@ -353,11 +356,22 @@ impl Shard {
     }
 
     /// A waiter that holds other locks gives up if this one's holder is out of order, or stays slow.
-    pub async fn lock(&self, host: &Host, Wait { waiter, patience, grace }: Wait) -> Result<Guard, Refusal> {
+    pub async fn lock(&self, host: &Host, wait: Wait) -> Result<Guard, Refusal> {
+        self.lock_or_share(host, wait, false).await
+    }
+
+    pub async fn lock_or_share(
+        &self,
+        host: &Host,
+        Wait { waiter, patience, grace }: Wait,
+        may_share: bool,
+    ) -> Result<Guard, Refusal> {
         // Heat follows demand. If it followed grants, a jam would cool the shard and so move it
         // earlier in everyone's order, where its lock is held for longer still.
         self.state.lock().traffic.locks += 1;
-        if let Some(guard) = self.lock.try_take(waiter) {
+        if let Some(guard) =
+            self.lock.try_take(waiter).or_else(|| may_share.then(|| self.lock.try_join(waiter))?)
+        {
             return Ok(guard);
         } else if self.lock.waiting() >= LONGEST_QUEUE {
             return Err(Cause::Overloaded.into());
@@ -380,6 +394,7 @@ impl Shard {
         tokio::select! {
             biased;
             guard = host.timeout(patience, self.lock.take(waiter, since)) => Ok(guard.ok_or(Cause::LockBusy)?),
+            guard = self.lock.join_next(waiter), if may_share => Ok(guard),
             refusal = must_give_up => Err(refusal),
         }
     }
@@ -396,24 +411,14 @@ impl Shard {
             (*locks + writes, *uses + writes - 1, all_uses.saturating_add(writes - 1));
     }
 
-    /// See [`Lock::stamped_through`].
-    pub async fn stamped_through(&self, moment: Timestamp) {
-        self.lock.stamped_through(moment).await;
-    }
-
-    /// Whether that would have to wait.
-    pub fn awaits_stamp_within(&self, moment: Timestamp) -> bool {
-        self.lock.awaits_stamp_within(moment)
-    }
-
-    /// The same for a read of the present, which must not wait long for a lock. A holder that is slow has hardly ever been
-    /// stamped yet, so it loses nothing if we refuse a stamp within the moment.
+    /// Waits until no prepare can be appended within a moment, for a read of the present, which must not wait long for a lock. A holder that is slow
+    /// has hardly ever been stamped yet, so it loses nothing if we refuse a stamp within the moment.
     pub async fn await_ordered(&self, host: &Host, ordered: Timestamp) {
         if !self.is_held_slowly() {
-            host.timeout(LEAST_PATIENCE, self.stamped_through(ordered)).await;
+            host.timeout(LEAST_PATIENCE, self.stamps.through(ordered)).await;
         }
-        self.lock.refuse_stamp_within(ordered);
-        self.stamped_through(ordered).await;
+        self.stamps.refuse_within(ordered);
+        self.stamps.through(ordered).await;
     }
 
     pub fn is_held_slowly(&self) -> bool {

@@ -7,6 +7,8 @@
 //! Nothing here can be canceled. Until it is proposed, a ballot may be given up, and that aborts it. After that only a
 //! decision can say what happened, and to stop waiting for one is an unknown outcome.
 
+mod offers;
+
 use std::{convert::Infallible, mem, sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
@@ -14,6 +16,7 @@ use host::{Host, Instant, Map, TICK, Work};
 use parking_lot::Mutex;
 use protocol::{Ballot, Clock, Decisions, IncarnationId, Outcome, Stored, Term, TxnId, VOTE_TIME};
 
+pub use self::offers::Agreed;
 use super::{locking::Locked, sequencing::Sequencing, waves::Waves};
 use crate::{
     health::Health,
@@ -114,28 +117,34 @@ impl Ballots {
         self: &Arc<Self>,
         plan: Arc<Plan>,
         mut held: Vec<Locked>,
+        agreed: Agreed,
         on_end: impl FnOnce(Result<Reply, Refusal>) + Send + 'static,
     ) {
         let has_failed = held.iter().any(|locked| locked.results.error.is_some());
         // A transaction that failed still prepares, with no changes, because its answers must be true of one moment.
         let goal = if has_failed && plan.goal == Goal::Commit { Goal::Rollback } else { plan.goal };
-        if has_failed {
-            count_reached(&plan, &mut held);
+        if let Some(reached) = count_reached(&plan, &held) {
+            held.iter_mut().for_each(|locked| locked.reached = reached[locked.part]);
         }
-        let Some(term) = self.sequencing.term().filter(|&it| self.sequencing.is_usable(it)) else {
-            self.release(&held);
-            return on_end(Err(Cause::Rewound.into()));
-        };
-        let (ballot, began) = (self.decisions.begin(term, self.me), self.host.now());
-        self.waves.lock().note_use(term, began);
-
         let mut voters = Vec::from_iter(held.iter().map(|locked| locked.node));
         voters.sort();
         voters.dedup();
+        let began = self.host.now();
+        let (txn, stamp, has_slow_voter) = match agreed {
+            Agreed::Stamp { txn, stamp, has_slow_voter } => (txn, stamp, has_slow_voter),
+            Agreed::Nothing(remainder) => {
+                let Some(term) = self.sequencing.term().filter(|&it| self.sequencing.is_usable(it)) else {
+                    self.release(&held);
+                    return on_end(Err(Cause::Rewound.into()));
+                };
+                // Every lock's reply has brought its owner's clock, so this one stamp is above all that the parts ran on.
+                let stamp = self.clock.stamp_with(remainder);
+                (self.decisions.name(term, self.me), stamp, self.is_any_slow(&voters, began))
+            }
+        };
+        let ballot = self.decisions.begin(txn);
+        self.waves.lock().note_use(txn.term, began);
         let (outcome, voters) = (ballot.outcome(), Arc::<[_]>::from(voters));
-        // Every lock's reply has brought its owner's clock, so this one stamp is above all that the parts ran on.
-        let (txn, stamp) = (outcome.txn(), self.clock.stamp());
-        let has_slow_voter = self.is_any_slow(&voters, began);
         let patience = match has_slow_voter {
             true => self.decisions.allow_for_slow_voter(),
             false => self.decisions.vote_deadline(),
@@ -392,17 +401,19 @@ impl Ballots {
     }
 }
 
-/// Notes how far each part got before the first error in the client's order. Each has run all that it could, but
+/// How far each part got before the first error in the client's order. Each has run all that it could, but
 /// a `setval` that comes after that error must have no effect. If no statement has failed, deferred triggers were reached too.
-fn count_reached(plan: &Plan, held: &mut [Locked]) {
-    let (mut answered, mut reached) = (vec![0; plan.parts.len()], vec![0; plan.parts.len()]);
+fn count_reached(plan: &Plan, held: &[Locked]) -> Option<Vec<usize>> {
+    held.iter().find(|locked| locked.results.error.is_some())?;
+    let (mut answered, mut reached) = (vec![usize::MAX; plan.parts.len()], vec![0; plan.parts.len()]);
     held.iter().for_each(|locked| answered[locked.part] = locked.results.answers.len());
     for &part in &plan.order {
         reached[part] += 1;
         if reached[part] > answered[part] {
-            return held.iter_mut().for_each(|locked| locked.reached = reached[locked.part]);
+            return Some(reached);
         }
     }
+    None
 }
 
 /// The answers up to the first error in the client's order. A retried payment must hear

@@ -258,7 +258,7 @@ impl Feeder {
             let state = group.state.lock();
             let may_have_changed =
                 |(name, record): &(&ShardId, &protocol::Record)| match self.shards.get(name) {
-                    Some(shard) => shard.awaits_stamp_within(through) || !has_not_changed(&shard, after),
+                    Some(shard) => shard.stamps.awaits_within(through) || !has_not_changed(&shard, after),
                     None => record.known().is_none_or(|known| known.changed_at.0 > after),
                 };
             let changed =

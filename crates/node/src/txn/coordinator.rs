@@ -1,8 +1,8 @@
-//! Committing across shards, such as a payment, as the owner of its busiest shard sees it.
+//! Committing across shards, such as a payment, as its coordinator sees it.
 //!
 //! 1. [Lock](super::locking) each shard, and run its part there.
-//! 2. Ask each [participant](super::participant) to prepare. It releases its lock at once, and votes when its
-//!    prepare is durable.
+//! 2. Ask each [participant](super::participant) to prepare, which the last has done as it ran. It releases its lock
+//!    at once, and votes when its prepare is durable.
 //! 3. Propose the transaction to the sequencer, with the undecided transactions that the votes named.
 //! 4. Wait for the decision to be stored, then tell the participants and answer the client.
 //!
@@ -82,14 +82,15 @@ impl Coordinator {
         router: &Arc<Router>,
         sequencing: &Arc<Sequencing>,
     ) -> Arc<Self> {
+        let ballots = Ballots::new(cx, health, peers, sequencing);
         Arc::new(Self {
             shared: cx.shared.clone(),
             host: cx.host.clone(),
             decisions: cx.decisions.clone(),
             health: health.clone(),
             sequencing: sequencing.clone(),
-            locking: Locking::new(cx, peers, router, sequencing),
-            ballots: Ballots::new(cx, health, peers, sequencing),
+            locking: Locking::new(cx, peers, router, sequencing, &ballots),
+            ballots,
         })
     }
 
@@ -145,12 +146,12 @@ impl Coordinator {
         };
         let (began, locked) = (self.host.now(), locked.await);
         self.shared.metrics.waited(Awaited::AllLocks, self.host.now() - began);
-        let held = match locked {
+        let (held, agreed) = match locked {
             Ok(locks) => locks.into_held(),
             Err(refusal) => return self.rerun_or_refuse(payment, refusal, false),
         };
         let this = Arc::downgrade(self);
-        self.ballots.open(payment.plan.clone(), held, move |decided| match decided {
+        self.ballots.open(payment.plan.clone(), held, agreed, move |decided| match decided {
             Err(refusal) if let Some(this) = this.upgrade() => this.rerun_or_refuse(payment, refusal, true),
             decided => payment.end(decided),
         });

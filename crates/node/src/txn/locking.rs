@@ -1,6 +1,8 @@
 //! How a coordinator gets the lock of every shard in a plan, with each part run under its lock.
 //!
-//! **The busiest shard is locked last,** and its owner coordinates, so its lock is held for no network round trip.
+//! **The busiest shard is locked last,** and its lock is held for no network round trip. A payment's last part is prepared in
+//! the call that locks it, and the owner of its first coordinates, and [shares](crate::shard::company) that lock while it waits.
+//! Any other transaction is coordinated by the owner of its last.
 //! Each owner says roughly how busy its shard is, and the map orders those that are about as busy. So coordinators agree on
 //! the order except just after a change. A wrong order costs time but never deadlocks: [`Rank`] explains why.
 //!
@@ -25,15 +27,18 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use host::{Host, Instant, TICK};
 use protocol::{IncarnationId, ShardId};
 
-use super::sequencing::Sequencing;
+use super::{
+    ballots::{Agreed, Ballots},
+    sequencing::Sequencing,
+};
 use crate::{
     cluster::routes::Router,
     rpc::{
         deadline::Deadline,
-        message::{Bid, Notice, Reply, Task},
+        message::{Bid, Notice, Reply, Shortcut, Task},
         peers::Peers,
         place::{GRACE, Place, Rank, Wait, Waiter},
-        plan::{Heat, Part, Plan, Results, Token},
+        plan::{Goal, Heat, Part, Plan, Results, Token},
         refusal::{Cause, Need, Refusal},
     },
     shard::locker::ROW_WAIT,
@@ -72,13 +77,14 @@ pub struct Locks<'a> {
     /// Each part's token is this plus its index.
     first_token: u64,
     renewed_at: Instant,
+    agreed: Agreed,
 }
 
 impl Locks<'_> {
     /// For prepares, which release them.
-    pub fn into_held(mut self) -> Vec<Locked> {
+    pub fn into_held(mut self) -> (Vec<Locked>, Agreed) {
         self.rehearsed.clear();
-        std::mem::take(&mut self.held)
+        (std::mem::take(&mut self.held), self.agreed)
     }
 
     fn token(&self, part: usize) -> Token {
@@ -153,14 +159,31 @@ pub struct Locking {
     peers: Arc<Peers>,
     router: Arc<Router>,
     sequencing: Arc<Sequencing>,
+    ballots: Arc<Ballots>,
+    takes_shortcuts: bool,
     /// Each transaction keeps a copy while it takes its locks, and until it ends if it has met a locked row.
     waiting: Arc<()>,
 }
 
 impl Locking {
-    pub fn new(cx: &Context, peers: &Arc<Peers>, router: &Arc<Router>, sequencing: &Arc<Sequencing>) -> Self {
+    pub fn new(
+        cx: &Context,
+        peers: &Arc<Peers>,
+        router: &Arc<Router>,
+        sequencing: &Arc<Sequencing>,
+        ballots: &Arc<Ballots>,
+    ) -> Self {
         let (peers, router, sequencing) = (peers.clone(), router.clone(), sequencing.clone());
-        Self { host: cx.host.clone(), me: cx.me, peers, router, sequencing, waiting: Arc::default() }
+        Self {
+            host: cx.host.clone(),
+            me: cx.me,
+            peers,
+            router,
+            sequencing,
+            ballots: ballots.clone(),
+            takes_shortcuts: cx.shared.config.tuning.takes_shortcuts,
+            waiting: Arc::default(),
+        }
     }
 
     /// Those may outlast the handover of all our shards, and their clients would not learn how they ended.
@@ -168,10 +191,14 @@ impl Locking {
         Arc::strong_count(&self.waiting) > 1
     }
 
-    /// The part that is locked last, and whose owner coordinates.
-    pub fn busiest<'a>(&self, plan: &'a Plan) -> &'a Part {
+    /// The part whose owner should coordinate. No lock is then held for a round trip that need not be.
+    pub fn coordinating<'a>(&self, plan: &'a Plan) -> &'a Part {
         let rank_and_name = |part: &&'a Arc<Part>| (self.router.rank(&part.shard), &part.shard);
-        plan.parts.iter().max_by_key(rank_and_name).expect("a plan has parts")
+        let part = match self.has_shortcuts(plan) {
+            true => plan.parts.iter().min_by_key(rank_and_name),
+            false => plan.parts.iter().max_by_key(rank_and_name),
+        };
+        part.expect("a plan has parts")
     }
 
     pub async fn lock_all(
@@ -191,7 +218,8 @@ impl Locking {
             }
             let (first_token, renewed_at) = (self.host.random(), self.host.now());
             let (held, rehearsed) = (Vec::with_capacity(plan.parts.len()), Vec::new());
-            let mut locks = Locks { locking: self, held, rehearsed, first_token, renewed_at };
+            let agreed = Agreed::Nothing(None);
+            let mut locks = Locks { locking: self, held, rehearsed, first_token, renewed_at, agreed };
             if has_rehearsed && behind_rows.is_some() && self.host.now() - began >= INSISTS_AFTER {
                 Box::pin(self.insist(plan, progress, &mut locks, cancel)).await?;
             } else if progress.iter().any(|part| part.must_rehearse) {
@@ -199,7 +227,7 @@ impl Locking {
                 Box::pin(self.rehearse(plan, progress, wait, &mut locks, cancel)).await?;
                 // We may have stood in for an owner that is back. From here, its whole backlog would hold a busy
                 // lock for a round trip each.
-                if self.router.heat(&self.busiest(plan).shard) > Heat(0)
+                if self.router.heat(&self.coordinating(plan).shard) > Heat(0)
                     && !self.is_out_of_time(deadline, progress)
                 {
                     self.hand_on_to_busiest(plan, progress)?;
@@ -239,10 +267,10 @@ impl Locking {
         Err(Cause::LockBusy.into())
     }
 
-    /// Fails if another node should coordinate. Slow work is not handed on, since that node would begin it again.
+    /// Fails if another node should coordinate, since we would hold its lock for a round trip. Slow work is not handed on, since that node would begin it again.
     fn hand_on_to_busiest(&self, plan: &Plan, progress: &[Progress]) -> Result<(), Refusal> {
-        let busiest = &self.busiest(plan).shard;
-        if self.router.route(busiest).node != self.me && !must_finish(progress) {
+        let busiest = &self.coordinating(plan).shard;
+        if self.router.route(busiest).node != self.me && !must_finish(progress) && !self.has_shortcuts(plan) {
             return Err(Refusal::Busier(busiest.clone(), self.router.heat(busiest)));
         }
         Ok(())
@@ -346,15 +374,37 @@ impl Locking {
                 locks.held.iter().map(|locked| progress[locked.part].took).min().unwrap_or_default();
             let grace = GRACE.max(shortest * (1 + progress[index].overruns.min(COUNTED_OVERRUNS)));
             let wait = Wait { grace, ..self.wait(waiter, deadline, progress) };
-            let task = Task::Lock(self.bid(plan, index, locks, wait), Place { rank, leads });
+            let (bid, place) = (self.bid(plan, index, locks, wait), Place { rank, leads });
+            let shortcut = self.shortcut(plan, index, locks);
+            let offered = match &shortcut {
+                Some(Shortcut::Prepare(offer)) => Some((offer.txn, offer.has_slow_voter)),
+                _ => None,
+            };
+            let task = match shortcut {
+                Some(shortcut) => Task::LockAnd(bid, place, shortcut),
+                None => Task::Lock(bid, place),
+            };
             let asking = self.router.ask_owner(&part.shard, task, part.creates, cancel);
             let asked = locks.renew_until(asking, || self.is_unreachable(&part.shard)).await;
             // The lock may have been granted, and its reply held up with all else from that node.
-            let release = |_: &_| {
-                self.peers.tell(self.router.route(&part.shard).node, Notice::Release(locks.token(index)))
-            };
-            let (node, results, term) = match asked.inspect_err(release).map_err(Refusal::from).flatten() {
+            let owner = || self.router.route(&part.shard).node;
+            let release = |_: &_| self.peers.tell(owner(), Notice::Release(locks.token(index)));
+            let asked = asked.inspect_err(release).map_err(Refusal::from).flatten();
+            if let Some((txn, _)) = offered {
+                self.ballots.hear_of_offer(txn, owner, asked.as_ref().map(|(_, reply)| reply));
+            }
+            let (node, results, term) = match asked {
                 Ok((node, Reply::Locked(results, term))) => (node, results, term),
+                Ok((node, Reply::LockedInCompany(results, term, remainder))) => {
+                    locks.agreed = Agreed::Nothing(Some(remainder));
+                    (node, results, term)
+                }
+                Ok((node, Reply::Stamped(results, stamp))) if let Some((txn, has_slow_voter)) = offered => {
+                    locks.agreed = Agreed::Stamp { txn, stamp, has_slow_voter };
+                    // It is too late to let go.
+                    earliest = None;
+                    (node, results, None)
+                }
                 Ok((_, reply)) => return Err((index, Refusal::unexpected(reply))),
                 // The shard has become busier, so it comes later. The locks that we hold are still in order.
                 Err(Refusal::Retry(Cause::LockBusy, _))
@@ -384,6 +434,22 @@ impl Locking {
             }
         }
         Ok(())
+    }
+
+    /// Only a payment has them. With more parts, a busy lock before the last is held for a round trip whoever coordinates,
+    /// and for longer if a gateway has misjudged the order.
+    fn has_shortcuts(&self, plan: &Plan) -> bool {
+        let is_payment = plan.parts.len() == 2 && plan.goal == Goal::Commit && !plan.only_reads();
+        is_payment && self.takes_shortcuts && bucket::format::active() >= 15
+    }
+
+    fn shortcut(&self, plan: &Plan, index: usize, locks: &Locks) -> Option<Shortcut> {
+        self.has_shortcuts(plan).then_some(())?;
+        let ([_], Agreed::Nothing(remainder)) = (&locks.held[..], locks.agreed) else {
+            return Some(Shortcut::Share);
+        };
+        let owner = self.router.route(&plan.parts[index].shard).node;
+        self.ballots.offer(plan, &locks.held, (index, owner), remainder).map(Shortcut::Prepare)
     }
 
     fn wait(&self, waiter: Waiter, deadline: Deadline, progress: &[Progress]) -> Wait {

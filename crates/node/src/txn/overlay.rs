@@ -112,7 +112,7 @@ impl Overlays {
     ) -> Result<Reply, Refusal> {
         // Another of its shards may show a write that came after this moment, so this one must lack none within it.
         let ordered = self.shared.clock.ordered();
-        let awaits_prepare = shard.awaits_stamp_within(ordered);
+        let awaits_prepare = shard.stamps.awaits_within(ordered);
         let base = shard.serve(self.host.now(), |State { history, .. }| {
             let base = history.cut(cut)?;
             let is_behind = awaits_prepare || history.within_after(ordered, base.version).is_some();

@@ -10,8 +10,10 @@ use bytes::Bytes;
 use host::{Host, Work};
 use pages::Image;
 use protocol::{
-    Clock, Decision, Decisions, IncarnationId, Log, Outcome, Position, Ticket, Timestamp, Tip, TxnId,
+    Clock, Decision, Decisions, IncarnationId, Log, Outcome, Position, Remainder, Ticket, Timestamp, Tip,
+    TxnId,
 };
+use tokio::sync::oneshot;
 
 use super::{
     holds::{Hold, Holds},
@@ -21,7 +23,7 @@ use crate::{
     health::Health,
     rpc::{
         call::Caller,
-        message::{Bid, Notice, Reply, Response},
+        message::{Bid, Notice, Offer, Reply, Response, Shortcut},
         peers::Peers,
         place::{Place, Rank},
         plan::{Goal, Results, Token},
@@ -29,7 +31,9 @@ use crate::{
     },
     shard::{
         backpressure::{Admitted, Backpressure},
+        company::{self, Member},
         copies::Copies,
+        lock::Guard,
         locker::{Executed, Job, Locker},
         pins::{Basis, Pins},
         run::{Change, Effort, Runner},
@@ -52,6 +56,7 @@ pub struct Order {
 /// Locks our shards for coordinators, and prepares and votes for them.
 pub struct Participant {
     host: Host,
+    me: IncarnationId,
     clock: Arc<Clock>,
     log: Arc<Log>,
     decisions: Arc<Decisions>,
@@ -81,6 +86,7 @@ impl Participant {
     ) -> Arc<Self> {
         Arc::new(Self {
             host: cx.host.clone(),
+            me: cx.me,
             clock: cx.shared.clock.clone(),
             log: cx.log.clone(),
             decisions: cx.decisions.clone(),
@@ -128,7 +134,14 @@ impl Participant {
     }
 
     /// Runs the part under the shard's lock, and keeps the lock until the coordinator prepares or releases it.
-    pub async fn lock(&self, shard: &Arc<Shard>, bid: Bid, place: Place) -> Result<Reply, Refusal> {
+    /// It appends nothing unless it replies that it has, and waits for nothing after that.
+    pub async fn lock(
+        self: &Arc<Self>,
+        shard: &Arc<Shard>,
+        bid: Bid,
+        place: Place,
+        shortcut: Option<Shortcut>,
+    ) -> Result<Reply, Refusal> {
         let mut job =
             self.holds.take_rehearsal(bid.hold).unwrap_or_else(|| Job::to_prepare(&bid.part, bid.goal));
         job.has_rehearsed |= place.leads;
@@ -148,8 +161,10 @@ impl Participant {
             return Err(Need::Copy.into());
         }
         let asked_at = self.host.now();
-        let (lock, mut executed) = match place.leads {
-            false => self.locker.run_briefly(shard, &mut job, bid.wait).await?,
+        job.may_share =
+            !place.leads && shortcut.as_ref().is_some_and(|it| self.may_share(shard, &job, &bid, it));
+        let (mut lock, mut executed) = match place.leads {
+            false => self.run_briefly(shard, &mut job, &bid, shortcut.as_ref()).await?,
             true if bid.wait.is_first() => Box::pin(self.locker.run(shard, &mut job, bid.wait)).await?,
             // The locks of the earlier leaders are waiting. Our grace is how long the briefest of those rehearsed.
             true => {
@@ -163,7 +178,7 @@ impl Participant {
         }
         let in_use = self.copies.check(&bid.part, false)?;
         lock.set_rank(place.rank);
-        lock.expect_stamp_above(self.clock.latest());
+        let seat = shard.stamps.seat(&self.clock);
         // A coordinator that has gone quiet may have left a queue of requests, and each would hold the lock until
         // it lapsed.
         if self.holds.has_lapsed_since(bid.coordinator, asked_at) {
@@ -176,9 +191,85 @@ impl Participant {
         }
         let results = mem::take(&mut executed.ran.results);
         let term = executed.tip.depends_on.as_ref().map(|nearest| nearest.txn().term);
-        self.holds
-            .keep(Hold { lock: Some(lock), shard: shard.clone(), bid, executed, in_use }, self.host.now());
-        Ok(Reply::Locked(results, term))
+        let mut remainder = None;
+        if let Some(image) = company::fit_image(&executed.ran).filter(|_| job.may_share)
+            && matches!(shortcut, Some(Shortcut::Share))
+        {
+            remainder = Some(seat.take_remainder(Remainder::of(bid.hold.0)));
+            lock = lock.share(bid.term, image);
+        }
+        let hold = Hold { lock: Some((seat, lock)), shard: shard.clone(), bid, executed, in_use };
+        // Its coordinator must hear of another term, which may be a firebreak.
+        if let Some(Shortcut::Prepare(offer)) = shortcut
+            && term.is_none_or(|term| term == offer.txn.term)
+            && !self.decisions.is_sealed(offer.txn.term)
+        {
+            let stamp = self.take_offer(hold, offer, results.error.is_some())?;
+            return Ok(Reply::Stamped(results, stamp));
+        }
+        self.holds.keep(hold, self.host.now());
+        Ok(match remainder {
+            Some(remainder) => Reply::LockedInCompany(results, term, remainder),
+            None => Reply::Locked(results, term),
+        })
+    }
+
+    /// A second run would wait for a locked row, and a coordinator elsewhere could keep the others waiting until its lock lapsed.
+    fn may_share(&self, shard: &Shard, job: &Job, bid: &Bid, shortcut: &Shortcut) -> bool {
+        company::is_sociable(&bid.part)
+            && !job.is_slow()
+            && shard.row_locks.get().is_none_or(|locks| !locks.has_others_than(None))
+            && (bid.coordinator == self.me || matches!(shortcut, Shortcut::Prepare(_)))
+    }
+
+    /// A part that does not fit the company that it has met waits to have the lock alone.
+    async fn run_briefly(
+        &self,
+        shard: &Shard,
+        job: &mut Job,
+        bid: &Bid,
+        shortcut: Option<&Shortcut>,
+    ) -> Result<(Guard, Executed), Refusal> {
+        let remainder = if let Some(Shortcut::Prepare(offer)) = shortcut { offer.remainder } else { None };
+        loop {
+            let (lock, executed) = self.locker.run_briefly(shard, job, bid.wait).await?;
+            let Some(member) = lock.member() else { return Ok((lock, executed)) };
+            let run = async |others: &Image| {
+                self.runner
+                    .run_in_place(shard, others, &bid.part, bid.goal, &mut Effort::default())
+                    .await
+                    .ok()
+            };
+            if company::fit_image(&executed.ran).is_some()
+                && remainder.is_none_or(|it| !shard.stamps.awaits(it))
+                && Box::pin(member.fits(bid.term, run)).await
+            {
+                return Ok((lock, executed));
+            }
+            job.may_share = false;
+        }
+    }
+
+    /// Stamps the transaction, and begins to append its prepare.
+    fn take_offer(self: &Arc<Self>, hold: Hold, offer: Offer, has_failed: bool) -> Result<Timestamp, Cause> {
+        let Offer { txn, reached, has_slow_voter, mut voters, remainder, .. } = offer;
+        // Its coordinator has given us up, and it would take all that we built on it along.
+        if self.decisions.get(txn).is_some() {
+            return Err(Cause::Unreachable);
+        }
+        voters.push(self.me);
+        voters.sort();
+        voters.dedup();
+        let goal = if has_failed || offer.has_failed { Goal::Rollback } else { hold.bid.goal };
+        let in_company = hold.lock.as_ref().filter(|(_, lock)| lock.member().is_some());
+        let remainder = remainder.or_else(|| Some(in_company?.0.take_remainder(Remainder::of(txn.serial))));
+        // The call has brought the clocks of all the other owners, so this stamp is above all that the parts ran on.
+        let (token, stamp) = (hold.bid.hold, self.clock.stamp_with(remainder));
+        let order = Order { txn, voters: voters.into(), stamp, goal, reached, has_slow_voter };
+        let (appending, (appended, unasked)) = (self.accept(hold, order)?, oneshot::channel());
+        self.holds.keep_unasked(token, unasked, self.host.now());
+        self.host.begin_for(Work::Payments, async move { drop(appended.send(appending.await)) });
+        Ok(stamp)
     }
 
     async fn admit(&self, bid: &Bid) -> Result<Admitted, Cause> {
@@ -196,7 +287,7 @@ impl Participant {
         is_late || held_up_by.is_some_and(|outcome| self.decisions.is_stalled(&outcome))
     }
 
-    /// Runs a part again on the tip that its shard was rewound to under its lock. Returns the new answers.
+    /// Runs a part again on the tip that a rewind or its company has left under its lock. Returns the new answers.
     ///
     /// Refusing instead would abort a transaction that has just prepared on a busier shard, and all
     /// that followed it there. Each of those would do the same, and the wave need never end.
@@ -223,19 +314,42 @@ impl Participant {
 
     /// Appends the prepare and releases the lock, nearly always before it returns. The caller gets the vote.
     pub fn prepare(self: &Arc<Self>, hold: Token, order: Order, caller: Caller) {
-        let longer_deadline = order.has_slow_voter.then(|| self.decisions.allow_for_own_slow_vote());
+        if let Some(unasked) = self.holds.take_unasked(hold) {
+            return self.vote(async { unasked.await.map_err(|_| Cause::Fenced)? }, caller);
+        }
         let Some(held) = self.holds.take(hold) else { return caller.refuse(Cause::LockBusy.into()) };
         // A sequencer finds the seals only by writing, and a transaction that is aborted here is never proposed.
         if self.decisions.is_sealed(order.txn.term) {
             return caller.respond(Response { result: Ok(Reply::Sealed(order.txn.term)), heat: None });
         }
-        if held.lock.as_ref().is_some_and(|lock| !lock.accept_stamp(order.stamp)) {
-            return caller.refuse(Cause::LockBusy.into());
+        match self.accept(held, order) {
+            Ok(appending) => self.vote(appending, caller),
+            Err(cause) => caller.refuse(cause.into()),
+        }
+    }
+
+    fn accept(
+        self: &Arc<Self>,
+        held: Hold,
+        order: Order,
+    ) -> Result<impl Future<Output = Result<Prepared, Refusal>> + use<>, Cause> {
+        let longer_deadline = order.has_slow_voter.then(|| self.decisions.allow_for_own_slow_vote());
+        if held.lock.as_ref().is_some_and(|(seat, _)| !seat.accept(order.stamp)) {
+            return Err(Cause::LockBusy);
         }
         let this = self.clone();
+        Ok(async move { this.append(held, order, longer_deadline).await })
+    }
+
+    fn vote(
+        &self,
+        appending: impl Future<Output = Result<Prepared, Refusal>> + Send + 'static,
+        caller: Caller,
+    ) {
+        let voter = self.voter.clone();
         self.host.begin_for(Work::Payments, async move {
-            match this.append(held, order, longer_deadline).await {
-                Ok(prepared) => this.voter.vote_when_durable(prepared, caller),
+            match appending.await {
+                Ok(prepared) => voter.vote_when_durable(prepared, caller),
                 Err(refusal) => caller.refuse(refusal),
             }
         });
@@ -249,9 +363,24 @@ impl Participant {
         Order { txn, voters, stamp, goal, reached, .. }: Order,
         longer_deadline: Option<Duration>,
     ) -> Result<Prepared, Refusal> {
+        let mut has_been_passed = false;
+        if let Some((seat, member)) = held.lock.as_ref().and_then(|(seat, lock)| Some((seat, lock.member()?)))
+        {
+            seat.await_turn(&self.host, stamp).await;
+            has_been_passed = member.has_been_passed();
+        }
+        // Either would take all that is appended next along, and so feed a wave of aborts.
+        if self.decisions.get(txn) == Some(Decision::Abort) {
+            return Err(Cause::Rewound.into());
+        }
+        let nearest = held.shard.state.lock().history.tip().depends_on;
+        nearest.filter(|it| it.get() == Some(Decision::Abort)).inspect(|it| self.rewind(&held.shard, it));
         let (newest, mut rerun) = (held.shard.state.lock().history.tip(), None);
-        if newest.version < held.executed.tip.version {
+        if newest.version < held.executed.tip.version || has_been_passed {
             rerun = Some(Box::pin(self.run_again(&mut held, newest)).await?);
+        }
+        if has_been_passed && company::fit_image(&held.executed.ran).is_none() {
+            return Err(Cause::Rewound.into());
         }
         let Hold { lock, shard, bid, executed: Executed { tip, ran, change }, in_use } = held;
         let change = match goal {
@@ -270,6 +399,7 @@ impl Participant {
         if goal == Goal::Commit {
             shard.release_rows(&bid.part, &ran.footprint, tip.version);
         }
+        lock.iter().filter_map(|(_, lock)| lock.member()).for_each(Member::note_appended);
         drop(lock);
         let pin = (goal == Goal::Pin).then_some(bid.hold);
         if let Some(pin) = pin {
@@ -292,6 +422,10 @@ impl Participant {
             return shard.advance();
         }
         pin.inspect(|&pin| self.pins.remove(pin));
+        self.rewind(shard, outcome);
+    }
+
+    fn rewind(&self, shard: &Shard, outcome: &Outcome) {
         // The news must outrun the transactions that are still building on these, on other shards.
         let doomed = shard.rewind(outcome);
         for txn in doomed.iter().map(Outcome::txn) {

@@ -124,7 +124,7 @@ impl Past {
         is_use: bool,
     ) -> Result<(Proof, Tip<Image>), Refusal> {
         self.shared.clock.observe(moment);
-        shard.stamped_through(moment).await;
+        shard.stamps.through(moment).await;
         let version = shard.serve_if(is_use.then(|| self.host.now()), |state| state.history.as_of(moment))?;
         if moment.0 > self.applied_through.load(SeqCst) {
             Box::pin(self.confirm_applied(moment)).await?;

@@ -157,6 +157,7 @@ struct State {
     known: [Known; 2],
     aged_at: Instant,
     next_serial: u64,
+    unused_serials: Vec<u64>,
     /// Until when the transactions in doubt may be waiting for a slow voter.
     patient_until: Instant,
     /// Until when a node may keep its lease however slow it is.
@@ -270,14 +271,24 @@ impl Decisions {
         outcome.get().is_none() && self.host.now() - outcome.since() > self.vote_deadline() * 14 / 5
     }
 
-    /// Starts a cross-shard transaction, and gives it its id. `coordinator` must be this node.
-    pub fn begin(self: &Arc<Self>, term: Term, coordinator: IncarnationId) -> Ballot {
-        let serial = {
-            let mut state = self.state.lock();
+    /// An id for a cross-shard transaction. `coordinator` must be this node.
+    pub fn name(&self, term: Term, coordinator: IncarnationId) -> TxnId {
+        let mut state = self.state.lock();
+        let serial = state.unused_serials.pop().unwrap_or_else(|| {
             state.next_serial += 1;
             state.next_serial
-        };
-        Ballot { outcome: self.watch(TxnId { term, coordinator, serial }), decisions: Some(self.clone()) }
+        });
+        TxnId { term, coordinator, serial }
+    }
+
+    /// For an id that has no ballot, and that nobody has prepared or ever will.
+    pub fn take_back(&self, txn: TxnId) {
+        self.state.lock().unused_serials.push(txn.serial);
+    }
+
+    /// Starts the transaction that we have given this [name](Self::name).
+    pub fn begin(self: &Arc<Self>, txn: TxnId) -> Ballot {
+        Ballot { outcome: self.watch(txn), decisions: Some(self.clone()) }
     }
 
     /// Returns a handle on the transaction's decision. If nobody tells us the decision in time, the

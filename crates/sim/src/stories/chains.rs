@@ -118,9 +118,8 @@ pub async fn a_sequencer_stores_no_decision(cluster: &Cluster) -> Step {
 }
 
 async fn lose_the_bucket(cluster: &Cluster, loser: usize) -> Step {
-    let Payment { near, far, coordinator, participant } = Payment::cast(cluster)?;
-    let is_elsewhere = |&other: &u32| other != far && cluster.owner(other) != Some(coordinator);
-    let other = (0..near).find(is_elsewhere).ok_or(Halt::Astray)?;
+    let payment @ Payment { near, far, coordinator, participant } = Payment::cast(cluster)?;
+    let other = payment.partner(cluster, |other, owner| other != far && owner != coordinator)?;
     if loser == participant {
         return Err(Halt::Astray);
     }

@@ -12,6 +12,7 @@ mod carrying;
 mod chains;
 mod closings;
 mod collection;
+mod company;
 mod conversations;
 mod copies;
 mod counters;
@@ -107,6 +108,7 @@ pub static STORIES: &[Story] = &stories![
     storm::storm_of_sick_nodes in storm::make_room_for_verdicts,
     chores::storm_with_chores in |setup| setup.memory_bytes = 512 << 10,
     delays::storm_of_delays in delays::prepare,
+    storm::storm_without_shortcuts in |setup| setup.node.takes_shortcuts = false,
     aborts::storm_of_aborts in aborts::prepare,
     audits::storm_of_audits in audits::prepare,
     joins::storm_of_joins in |_| {},
@@ -138,7 +140,7 @@ pub static STORIES: &[Story] = &stories![
         feed::keep_history(setup);
     },
     feed::a_zombie_is_asked_for_its_changes in watched_trio,
-    feed::a_prepare_is_late_for_an_idle_database in watched_trio,
+    feed::a_prepare_is_late_for_an_idle_database in watched_trio_without_shortcuts,
     feed::an_idle_zombie_is_asked_for_its_changes in feed::prepare_loner,
     feed::a_transaction_is_open_when_the_first_slot_is_made in watched_trio,
     overload::an_overload_ends_with_its_trigger in overload::prepare,
@@ -405,12 +407,12 @@ pub static STORIES: &[Story] = &stories![
     payments::a_payment_expires_as_it_is_proposed in trio,
     payments::participants_miss_their_decisions in trio,
     payments::an_abort_overtakes_a_vote in trio,
-    payments::an_audit_sees_half_a_prepare in trio,
-    payments::an_audit_sees_half_a_durable_prepare in trio,
-    payments::an_audit_that_writes_sees_half_a_prepare in trio,
+    payments::an_audit_sees_half_a_prepare in trio_without_shortcuts,
+    payments::an_audit_sees_half_a_durable_prepare in trio_without_shortcuts,
+    payments::an_audit_that_writes_sees_half_a_prepare in trio_without_shortcuts,
     payments::an_audit_outruns_a_decision in trio_of_owners,
-    payments::two_writes_overtake_an_audit in trio,
-    payments::a_coordinator_sleeps_on_its_lock in trio,
+    payments::two_writes_overtake_an_audit in trio_without_shortcuts,
+    payments::a_coordinator_sleeps_on_its_lock in trio_without_shortcuts,
     payments::a_savepoint_comes_between_a_count_and_an_error in trio,
     payments::each_part_is_larger_than_the_cache in trio,
     rewinds::an_abort_overtakes_an_early_vote in trio_of_owners,
@@ -492,6 +494,8 @@ pub static STORIES: &[Story] = &stories![
     moments::a_database_is_created_after_its_absence_was_read in moments::prepare,
     moments::a_moment_is_read_before_a_payment_aborts in moments::prepare,
     moments::moments_are_read_while_payments_cross in moments::prepare,
+    company::a_crowd_pays_over_uneven_links in moments::prepare,
+    company::a_stamp_is_lost_with_its_connection in trio_of_owners,
     moments::now_divides_the_writes_of_a_pool in moments::prepare,
     moments::the_time_is_asked_as_the_fastest_node_fails in moments::prepare,
     moments::the_time_is_asked_as_a_fast_node_joins_unheard in moments::prepare_handover,
@@ -588,7 +592,7 @@ pub static STORIES: &[Story] = &stories![
     deadlines::a_slow_payment_outlasts_a_silence in watched_trio,
     deadlines::the_waits_before_a_refusal_share_one_deadline in watched_trio,
     deadlines::a_payment_that_is_slow_to_open_is_not_handed_back in trio,
-    deadlines::a_stand_in_hands_its_payment_back in watched_trio,
+    deadlines::a_stand_in_hands_its_payment_back in watched_trio_without_shortcuts,
     tenants::a_statement_kills_whoever_runs_it in tenants::make_takeovers_instant,
     tenants::a_snapshot_passes_a_slow_write in |setup| {
         watched_trio(setup);
@@ -614,6 +618,17 @@ fn trio(setup: &mut Setup) {
     (setup.node.protocol.compact_every, setup.node.protocol.trim_every) = (soon, soon);
     (setup.node.snapshot_after, setup.node.clean_up_after) = (millis(500), soon);
     (setup.node.protocol.retention, setup.node.expire_every) = (Duration::ZERO, millis(20));
+}
+
+/// A payment's first lock is held for another node, as it is whenever the plan's order is not the one that its gateway expected.
+fn trio_without_shortcuts(setup: &mut Setup) {
+    trio(setup);
+    setup.node.takes_shortcuts = false;
+}
+
+fn watched_trio_without_shortcuts(setup: &mut Setup) {
+    watched_trio(setup);
+    setup.node.takes_shortcuts = false;
 }
 
 /// Only their logs confirm their reads, as before format 14.

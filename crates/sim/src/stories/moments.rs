@@ -44,35 +44,35 @@ pub fn prepare_to_count(setup: &mut Setup) {
     setup.node.protocol.retention = secs(3600);
 }
 
-fn table(database: u32) -> String {
+pub(super) fn table(database: u32) -> String {
     format!("{}.moments", database_name(database))
 }
 
-fn add(database: u32, amount: i64) -> String {
+pub(super) fn add(database: u32, amount: i64) -> String {
     format!("UPDATE {} SET n = n + {amount};", table(database))
 }
 
-fn check(holds: bool, problem: impl FnOnce() -> String) -> Step {
+pub(super) fn check(holds: bool, problem: impl FnOnce() -> String) -> Step {
     if holds { Ok(()) } else { Err(Halt::Wrong(problem())) }
 }
 
 impl Cluster {
-    async fn sql(&self, node: usize, sql: &str) -> Result<Vec<Answer>, Failure> {
+    pub(super) async fn sql(&self, node: usize, sql: &str) -> Result<Vec<Answer>, Failure> {
         self.log_in(node).await?.query(sql).await
     }
 
     /// Retries until it commits, so it may commit twice.
-    async fn commit_sql(&self, node: usize, sql: &str) -> Step {
+    pub(super) async fn commit_sql(&self, node: usize, sql: &str) -> Step {
         self.expect(async || self.sql(node, sql).await.is_ok()).await
     }
 
     /// Gives each database a counter.
-    async fn create_counters(&self) -> Step {
+    pub(super) async fn create_counters(&self) -> Step {
         let create = |database| format!("CREATE TABLE {} AS SELECT 0::bigint AS n;", table(database));
         self.commit_sql(0, &String::from_iter(self.databases().map(create))).await
     }
 
-    async fn now_at(&self, node: usize) -> Step<String> {
+    pub(super) async fn now_at(&self, node: usize) -> Step<String> {
         let answers = self.sql(node, "SELECT now()").await.map_err(|_| Halt::Astray)?;
         Ok(answers[0].rows[0].text(0).expect("it is not null").into())
     }
@@ -87,7 +87,7 @@ impl Cluster {
         told
     }
 
-    async fn counter_at(&self, node: usize, moment: &str, database: u32) -> Result<i64, Failure> {
+    pub(super) async fn counter_at(&self, node: usize, moment: &str, database: u32) -> Result<i64, Failure> {
         let read = format!("SET bucketbound.as_of = '{moment}'; SELECT n FROM {}", table(database));
         Ok(self.sql(node, &read).await?[1].rows[0].integer(0).expect("it is a number"))
     }
@@ -103,7 +103,7 @@ impl Cluster {
         check(result.as_ref().ok() == Some(&before), || format!("{moment} held {before}, and now {result:?}"))
     }
 
-    fn set_ahead(&self, node: usize, by: Duration) {
+    pub(super) fn set_ahead(&self, node: usize, by: Duration) {
         self.process(node, |process| process.jump_clocks(Duration::ZERO, by.as_micros() as i64));
     }
 

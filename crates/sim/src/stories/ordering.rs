@@ -241,7 +241,7 @@ async fn delay_prepares(cluster: &Cluster, by: Range<Duration>) -> Step {
     let clients = async {
         join!(
             it.repeat(pay),
-            // So that its owner coordinates.
+            // So that it is locked last.
             it.keep_counting(TELLER, 16),
             join_all([(); 16].map(|()| it.repeat(async || it.write_and_read(1).await))),
         )

@@ -8,7 +8,7 @@ use lab::history::{Action, Outcome, Row, Table, database_name};
 use super::Step;
 use crate::{Cluster, Halt, Point, Verb, cluster::list, millis, secs};
 
-/// Two databases on different nodes. While neither is busy, the owner of the later name coordinates.
+/// Two databases on different nodes. While neither is busy, the owner of the earlier name coordinates, or without shortcuts of the later.
 pub(super) struct Payment {
     pub near: u32,
     pub far: u32,
@@ -18,15 +18,30 @@ pub(super) struct Payment {
 
 impl Payment {
     pub fn cast(cluster: &Cluster) -> Step<Self> {
-        Self::cast_at(cluster, cluster.owner(cluster.databases().end - 1).ok_or(Halt::Astray)?)
+        Self::cast_at(cluster, cluster.owner(Self::line(cluster)[0]).ok_or(Halt::Astray)?)
     }
 
     pub fn cast_at(cluster: &Cluster, coordinator: usize) -> Step<Self> {
-        let near =
-            cluster.databases().rfind(|&it| cluster.owner(it) == Some(coordinator)).ok_or(Halt::Astray)?;
-        let elsewhere = |far| Some((far, cluster.owner(far).filter(|&owner| owner != coordinator)?));
-        let (far, participant) = (0..near).find_map(elsewhere).ok_or(Halt::Astray)?;
-        Ok(Self { near, far, coordinator, participant })
+        let near = Self::line(cluster).into_iter().find(|&it| cluster.owner(it) == Some(coordinator));
+        let alone = Self { near: near.ok_or(Halt::Astray)?, far: 0, coordinator, participant: coordinator };
+        let far = alone.partner(cluster, |_, owner| owner != coordinator)?;
+        Ok(Self { far, participant: cluster.owner(far).ok_or(Halt::Astray)?, ..alone })
+    }
+
+    /// Each one's owner coordinates its payments with all that follow.
+    fn line(cluster: &Cluster) -> Vec<u32> {
+        let mut line = Vec::from_iter(cluster.databases());
+        line.sort_by_key(|&it| database_name(it));
+        if !cluster.setup.node.takes_shortcuts {
+            line.reverse();
+        }
+        line
+    }
+
+    /// A database whose payments with `near` have the same coordinator, and that `will_do` with its owner.
+    pub fn partner(&self, cluster: &Cluster, will_do: impl Fn(u32, usize) -> bool) -> Step<u32> {
+        let mut later = Self::line(cluster).into_iter().rev().take_while(|&it| it != self.near);
+        later.find(|&it| cluster.owner(it).is_some_and(|owner| will_do(it, owner))).ok_or(Halt::Astray)
     }
 
     fn key(&self) -> Row {
@@ -151,7 +166,7 @@ pub async fn participants_miss_their_decisions(cluster: &Cluster) -> Step {
 pub async fn a_sealer_sleeps_while_its_term_is_trimmed(cluster: &Cluster) -> Step {
     let payment @ Payment { near, coordinator, participant, .. } =
         Payment::cast_at(cluster, cluster.sequencer()?)?;
-    let other = (0..near).find(|&it| cluster.owner(it) != Some(participant)).ok_or(Halt::Astray)?;
+    let other = payment.partner(cluster, |_, owner| owner != participant)?;
     let decision = cluster.hold_decisions()?;
     let listing = cluster.traps.stall(Point::after(Verb::List, "/decision/").by(participant));
     let meanwhile = async {
@@ -242,7 +257,7 @@ pub async fn an_audit_outruns_a_decision(cluster: &Cluster) -> Step {
 
 async fn audit_half_a_payment(cluster: &Cluster, delay: Duration, write: fn(u32) -> Option<Action>) -> Step {
     let payment @ Payment { near, far, coordinator, participant } = Payment::cast(cluster)?;
-    let third = (0..near).find(|&third| cluster.owner(third) != Some(participant)).ok_or(Halt::Astray)?;
+    let third = payment.partner(cluster, |_, owner| owner != participant)?;
     let audit =
         Vec::from_iter([Action::Read(list(near)), Action::Read(list(third))].into_iter().chain(write(near)));
     let heal_after = async |delay| {

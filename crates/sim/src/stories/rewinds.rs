@@ -18,7 +18,7 @@ struct Party {
     node: usize,
 }
 
-/// Two payments that share the middle database. Each is coordinated by the owner of its later name.
+/// Two payments that share the middle database. Each is coordinated by the owner of its earlier name.
 struct Chain {
     first: Party,
     middle: Party,

@@ -1,0 +1,107 @@
+//! Payments that hold one shard's lock together.
+//!
+//! A payment keeps its first lock while its other part gets a stamp, which takes a round trip. One at a time, they would jam
+//! as soon as that took longer than the gaps between them. So whoever has a first lock opens it to a *company*: other payments
+//! that want it as their first or their last. Each runs on the tip, and they are appended in the order of their
+//! [stamps](super::stamps). One that another has passed runs again.
+//!
+//! Its other part has been prepared by then, so a second run that fails aborts all that was built on that. So only a part
+//! that succeeds both with and without the others' changes may join. `models/company.py` checks the order.
+
+use std::sync::{
+    Arc, Weak,
+    atomic::{AtomicUsize, Ordering::SeqCst},
+};
+
+use pages::Image;
+use parking_lot::Mutex;
+use protocol::{Remainder, Term};
+use tokio::sync::Notify;
+
+use super::run::Ran;
+use crate::rpc::plan::Part;
+
+/// Where a lock's company is found.
+#[derive(Default)]
+pub struct Door {
+    open: Mutex<Weak<Open>>,
+    opened: Notify,
+}
+
+/// Only first locks keep it open, since the others need no round trip, and would otherwise never let go.
+struct Open(Arc<Company>);
+
+struct Company {
+    _lock: Box<dyn Send + Sync>,
+    /// A [wave of aborts](crate::txn::waves) must not cross into another.
+    term: Option<Term>,
+    /// The tip with the changes of all who have joined, in that order.
+    trial: tokio::sync::Mutex<Image>,
+    joined: AtomicUsize,
+    appended: AtomicUsize,
+}
+
+/// The lock is released once all of these have been dropped.
+pub struct Member {
+    company: Arc<Company>,
+    _open: Option<Arc<Open>>,
+    appended_before: usize,
+}
+
+impl Door {
+    /// For one whose part has given `image`.
+    pub fn open(&self, lock: impl Send + Sync + 'static, term: Option<Term>, image: Image) -> Member {
+        let (_lock, trial, joined, appended) = (Box::new(lock), image.into(), 1.into(), 0.into());
+        let company = Arc::new(Company { _lock, term, trial, joined, appended });
+        let open = Arc::new(Open(company.clone()));
+        *self.open.lock() = Arc::downgrade(&open);
+        self.opened.notify_waiters();
+        Member { company, _open: Some(open), appended_before: 0 }
+    }
+
+    pub fn join(&self, is_first: bool) -> Option<Member> {
+        let open = self.open.lock().upgrade()?;
+        let company = open.0.clone();
+        let appended_before = company.appended.load(SeqCst);
+        (company.joined.fetch_add(1, SeqCst) < Remainder::COUNT as usize).then(|| Member {
+            company,
+            _open: is_first.then_some(open),
+            appended_before,
+        })
+    }
+
+    pub async fn opened(&self) {
+        self.opened.notified().await;
+    }
+}
+
+impl Member {
+    /// Whether it may stay. `run` runs its part on the others' changes.
+    pub async fn fits(&self, term: Option<Term>, run: impl AsyncFnOnce(&Image) -> Option<Ran>) -> bool {
+        if term != self.company.term {
+            return false;
+        }
+        let mut trial = self.company.trial.lock().await;
+        let ran = run(&trial).await;
+        ran.as_ref().and_then(fit_image).map(|image| *trial = image.clone()).is_some()
+    }
+
+    /// Whether another has been appended since we joined.
+    pub fn has_been_passed(&self) -> bool {
+        self.company.appended.load(SeqCst) != self.appended_before
+    }
+
+    pub fn note_appended(&self) {
+        self.company.appended.fetch_add(1, SeqCst);
+    }
+}
+
+/// Whether it may run again at little risk. An open transaction's answers must stay the same, which another's change would spoil.
+pub fn is_sociable(part: &Part) -> bool {
+    part.interactive.is_none() && !part.creates && !part.terms.may_only_read && !part.sets_sequence()
+}
+
+/// What it has made, if it has succeeded. The rows that a feed captures need a gap between two stamps, which a company does not leave.
+pub fn fit_image(ran: &Ran) -> Option<&Image> {
+    ran.image.as_ref().filter(|image| sql::Owed::of(image).is_none_or(|owed| owed.rows.is_none()))
+}
