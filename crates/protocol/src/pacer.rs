@@ -6,7 +6,8 @@
 //! never becomes the larger part of a commit.
 //!
 //! A payment waits for the slower of two logs, and then for its decision. So a batch with a prepare may leave
-//! early, and the next gap is longer by as much.
+//! early, and the next gap is longer by as much. What a payment loses between machines comes off that wait, so only a slow
+//! or unsteady network pays for more PUTs.
 
 use std::time::Duration;
 
@@ -48,7 +49,7 @@ pub(crate) struct Pacer {
     /// company to wait for.
     is_lone: bool,
     is_hurried: bool,
-    /// When the next batch got its first prepare.
+    /// When the next batch got its first prepare, or should have.
     prepared_at: Option<Instant>,
     /// How early the last batch left for a prepare's sake.
     borrowed: Duration,
@@ -75,7 +76,7 @@ impl Pacer {
         let Some(last) = self.last else { return Instant::default() };
         let mut wait = self.usual_wait();
         if let Some(prepared_at) = self.prepared_at {
-            let for_prepare = (prepared_at - last) + self.gap().mul_f64(PREPARE_WAITS);
+            let for_prepare = (prepared_at + self.gap().mul_f64(PREPARE_WAITS)) - last;
             wait = wait.min(for_prepare.max(self.window().mul_f64(self.pace.narrowest)));
         }
         if self.is_hurried {
@@ -104,7 +105,12 @@ impl Pacer {
         is_first
     }
 
-    /// The same for a log that is running out of positions.
+    /// A prepare of the next batch has waited `since` then. Returns whether the batch may be due sooner.
+    pub fn backdate_prepare(&mut self, since: Instant) -> bool {
+        self.prepared_at.as_mut().filter(|at| since < **at).map(|at| *at = since).is_some()
+    }
+
+    /// As [`Self::next_send`], for a log that is running out of positions.
     pub fn next_sparing_send(&self, bucket: &Bucket) -> Instant {
         self.next_send(bucket).max(self.last.unwrap_or_default() + self.window().mul_f64(self.pace.widest))
     }

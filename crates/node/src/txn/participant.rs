@@ -401,6 +401,10 @@ impl Participant {
         }
         lock.iter().filter_map(|(_, lock)| lock.member()).for_each(Member::note_appended);
         drop(lock);
+        // It has as many hops before it as behind it. A clock that is wrong costs only PUTs.
+        bid.part
+            .dated()
+            .inspect(|&came| self.log.make_up_for(self.clock.now().since(came).saturating_mul(2)));
         let pin = (goal == Goal::Pin).then_some(bid.hold);
         if let Some(pin) = pin {
             let basis =

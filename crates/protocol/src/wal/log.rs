@@ -426,6 +426,13 @@ impl Log {
         }
     }
 
+    /// The prepare that has just been appended waits for company as if it had come this much earlier.
+    pub fn make_up_for(&self, lost: Duration) {
+        if self.state.lock().pacer.backdate_prepare(Instant(self.host.now().0.saturating_sub(lost))) {
+            self.work.notify_one();
+        }
+    }
+
     /// No entry that is appended from now on becomes durable until this [pause](super::pause) ends, or lapses after `longest`.
     pub fn pause(&self, id: u64, longest: Duration) {
         self.state.lock().pauses.begin(id, self.host.now() + longest);
