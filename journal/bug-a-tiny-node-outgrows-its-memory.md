@@ -22,7 +22,6 @@ We did not refuse such values, because a tiny cache is how tests make a node rea
 
 For a while docs/operations.md said "at least 192 MiB". That narrowed the promise, and is gone.
 
-**At 256 MiB too, rarely.** In a whole run of the tests, on a host whose load was over 100, `bulk_loads_do_not_outgrow_a_small_node` saw 337 MiB, of 320. It then passed 63 times on the same busy host, and the 45 peaks that we read were 284 to 313.
-We have not traced what held the rest, nor compared e8630075. The test and its bar are unchanged, so it can fail again.
+At 256 MiB, [bulk loads once did too](bug-bulk-loads-held-copies-that-nothing-counted.md).
 
 **The test.** `known_bug_a_tiny_node_outgrows_its_memory`, in `operations/memory.rs`.

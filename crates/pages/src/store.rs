@@ -56,8 +56,8 @@ const COPIED_OBJECTS: usize = 32;
 const DISK_PATIENCE: Duration = Duration::from_millis(300);
 /// A sort that is kept from a disk that is merely busy may not fit in memory. But it may hold its database's lock.
 const TEMPORARY_PATIENCE: Duration = Duration::from_secs(3);
-/// Bytes waiting for the disk are an eighth of the cache, within these. Beyond that, it does without.
-const LEAST_DISK_BACKLOG: usize = 16 << 20;
+/// Bytes waiting for the disk are an eighth of the cache or two objects, within these. Beyond that, it does without.
+const LEAST_DISK_BACKLOG: usize = 8 << 20;
 const MOST_DISK_BACKLOG: usize = 64 << 20;
 /// About 100 us of compression. Less than this is not worth changing threads for.
 const OFFLOAD_BYTES: usize = 128 << 10;
@@ -242,7 +242,9 @@ impl PageStore {
             folder,
             disk,
             disk_backlog: Arc::new(Semaphore::new(
-                (config.memory_bytes / 8).clamp(LEAST_DISK_BACKLOG, MOST_DISK_BACKLOG),
+                (config.memory_bytes / 8)
+                    .max(2 * tuning.object_bytes)
+                    .clamp(LEAST_DISK_BACKLOG, MOST_DISK_BACKLOG),
             )),
             disk_readers: Arc::new(Semaphore::new(DISK_READERS)),
             overdue_read: Mutex::default(),

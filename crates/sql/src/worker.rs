@@ -162,6 +162,10 @@ impl Worker {
         }
         drop(context);
         let detached = pooled.connection.file.detach();
+        // A long run fills SQLite's cache of pages, of which each worker has one for each schema.
+        if options.budget.is_none() && pages::heap::is_tight() {
+            let _ = pooled.connection.file.sqlite().release_memory();
+        }
         pooled.is_loaded &= !defined;
         if pooled.is_loaded || account::unstoppable(|| pooled.forget_definitions()).is_ok() {
             self.keep(pooled, account::attributed(Use::Sqlite) - bytes_before);

@@ -17,6 +17,8 @@ const WINDOW_BYTES: usize = 48 << 20;
 const SLICES_IN_WINDOW: usize = 6;
 /// The owner has copies of what is on its way, and a small node must have room for a few COPYs.
 const WINDOWS_IN_POOL: usize = 12;
+/// Once this share of the pool is in use, each keeps only two slices on their way. One COPY alone takes less.
+const CROWDED_SHARE: usize = 4;
 /// A load that writes each page once is no slower for being staged, and with scattered keys it is quicker.
 const ORDERLY_BYTES: usize = 64 << 20;
 /// With the pause between them, these outlast a takeover.
@@ -34,7 +36,12 @@ pub struct Stage<Flight> {
 }
 
 impl<Flight> Stage<Flight> {
+    /// Each try of a slice has a copy of it.
     pub fn size_in_bytes(&self) -> usize {
+        2 * self.bytes_to_land()
+    }
+
+    fn bytes_to_land(&self) -> usize {
         let statements = self.under_way.iter().flat_map(|(slice, _)| slice).chain(&self.held_back);
         statements.map(|routed| routed.statement.arguments.size_in_bytes()).sum()
     }
@@ -83,12 +90,17 @@ impl<B: Backend> Session<'_, B> {
             Some(flight) => stage.under_way.push_back((slice, flight)),
             None => stage.held_back.extend(slice),
         }
-        while let bytes @ 1.. = stage.size_in_bytes()
-            && (bytes >= self.window_bytes() || !self.has_room(bytes + 2 * self.slice_bytes()))
-        {
+        while stage.bytes_to_land() > 0 && !self.may_read_on(stage) {
             self.land_oldest(stage).await?;
         }
         Ok(())
+    }
+
+    fn may_read_on(&mut self, stage: &Stage<B::Flight>) -> bool {
+        let (bytes, slice, pool) = (stage.bytes_to_land(), self.slice_bytes(), &self.front.transit);
+        let is_crowded = pool.bytes_held() > pool.size_in_bytes() / CROWDED_SHARE;
+        bytes < if is_crowded { slice + slice / 2 } else { self.window_bytes() }
+            && self.has_room(stage.size_in_bytes() + 2 * slice)
     }
 
     pub(super) async fn finish_stage(&mut self, stage: &mut Stage<B::Flight>) -> Result<()> {
