@@ -12,3 +12,5 @@ The same node then took 87 MiB.
 We did not queue in that allowance's semaphore. Scans only try it, and a waiter would have left them nothing.
 
 **Cost.** A small taker warms more slowly: one of 256 MiB has 4 MB on its way.
+
+**The test** is `many_working_sets_at_once_share_one_allowance`, in `pages/tests/working_set.rs`.

@@ -123,6 +123,10 @@ impl Handler for Incarnation {
                 let is_ready = self.shards.head_starts.expect(*arriving).await;
                 plain(is_ready.then_some(Reply::Done).ok_or(Cause::BucketSlow.into()))
             }),
+            Request::ExpectNow(arriving) => Box::pin(async move {
+                self.shards.head_starts.expect_now(*arriving).await;
+                plain(Ok(Reply::Done))
+            }),
             Request::MayGive(node) => {
                 Box::pin(std::future::ready(plain(Ok(Reply::MayGive(self.placement.may_give_to(node))))))
             }

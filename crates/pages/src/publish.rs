@@ -39,6 +39,9 @@ use crate::{
 const BATCH_PAGES: usize = 1024;
 const PARALLEL_BATCHES: usize = 4;
 
+/// One that spills all the same sends objects of this size, side by side.
+const OBJECT_BYTES_WHEN_AWAITED: usize = 1 << 20;
+
 /// The snapshot before this one, and its root.
 pub type Previous<'a> = (&'a Snapshot, &'a Root);
 
@@ -49,7 +52,7 @@ const ROOM_WHEN_AWAITED: usize = 32;
 pub enum Way<'a> {
     /// Its small uploads go to the packer, if there is one.
     Usual(Option<&'a Packer>),
-    /// It spills only if it must, and leaves compaction to the next.
+    /// It spills only if it must, and then in a hurry. It leaves compaction to the next.
     AtOnce,
 }
 
@@ -104,7 +107,11 @@ impl<'a> Draft<'a> {
         let room = draft.root.warm_bytes.max(tuning.warm_bytes).saturating_add(inline_bytes);
         if draft.has_more_to_purge() || must_compact || !fits(image, &inline, room).await? {
             let mut uploader = Uploader::new(shelf, staging, packer, wide, draft.root.section_pages);
-            inline = draft.spill(inline, staging.through(image), &mut uploader).await?;
+            let is_awaited = matches!(way, Way::AtOnce);
+            if is_awaited {
+                uploader.hurry(OBJECT_BYTES_WHEN_AWAITED);
+            }
+            inline = draft.spill(inline, staging.through(image), &mut uploader, is_awaited).await?;
             uploader.finish().await;
         }
         draft.root.inline = inline.into_iter().collect();
@@ -148,6 +155,7 @@ impl<'a> Draft<'a> {
         mut placeless: BTreeSet<PageNumber>,
         staged: Vec<Staged>,
         uploader: &mut Uploader<'_>,
+        is_awaited: bool,
     ) -> Result<BTreeSet<PageNumber>, PageError> {
         let (store, image) = (&self.shelf.store, self.image);
         let warm;
@@ -159,8 +167,9 @@ impl<'a> Draft<'a> {
         staged.into_iter().for_each(|staged| adopt(image, staged, &mut outgoing, uploader));
         let outgoing = Vec::from_iter(outgoing);
 
+        let batch_pages = if is_awaited { OBJECT_BYTES_WHEN_AWAITED / PAGE_SIZE } else { BATCH_PAGES };
         let batches: Vec<_> =
-            outgoing.chunks(BATCH_PAGES).map(|numbers| compress(self.shelf, image, numbers)).collect();
+            outgoing.chunks(batch_pages).map(|numbers| compress(self.shelf, image, numbers)).collect();
         let mut batches = stream::iter(batches).buffered(PARALLEL_BATCHES);
         while let Some(batch) = batches.next().await {
             for (packed, page) in batch? {
@@ -175,7 +184,9 @@ impl<'a> Draft<'a> {
             self.rescue(victims, &placeless, uploader).await;
             // If none could be read, it is given up, and still owed.
             self.purge.take_if(|_| !is_idle && self.root.objects.len() == before);
-        } else if store.may_compact() || compact::excess(&self.root, stored.saturating_mul(2)) > 0 {
+        } else if !is_awaited
+            && (store.may_compact() || compact::excess(&self.root, stored.saturating_mul(2)) > 0)
+        {
             self.rescue(compact::victims(&self.root, stored, changed, &store.tuning), &placeless, uploader)
                 .await;
         }

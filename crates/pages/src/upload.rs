@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use bucket::{Bucket, Class};
 use bytes::Bytes;
 use tokio::sync::{SemaphorePermit, oneshot};
 
@@ -25,6 +26,8 @@ pub struct Uploader<'a> {
     packer: Option<&'a Packer>,
     wide: bool,
     section_pages: u32,
+    bucket: Bucket,
+    most_object_bytes: usize,
     /// Pages for the next object, each with its content if that should stay in the cache.
     waiting: Vec<(Packed, Option<Page>)>,
     waiting_bytes: usize,
@@ -51,6 +54,8 @@ impl<'a> Uploader<'a> {
             packer,
             wide,
             section_pages,
+            bucket: shelf.store.bucket.clone(),
+            most_object_bytes: usize::MAX,
             waiting,
             waiting_bytes,
             in_flight,
@@ -59,6 +64,11 @@ impl<'a> Uploader<'a> {
             objects,
             extents,
         }
+    }
+
+    /// For a database that is stopped meanwhile. Its objects pass the other snapshots', and are no larger than this.
+    pub fn hurry(&mut self, most_object_bytes: usize) {
+        (self.bucket, self.most_object_bytes) = (self.bucket.at_front(Class::Takeover), most_object_bytes);
     }
 
     /// Waits for the memory that rewriting `victims` takes, and says how many may be read at once. Changed pages are
@@ -86,7 +96,7 @@ impl<'a> Uploader<'a> {
     pub async fn add(&mut self, packed: Packed, page: Option<Page>) {
         self.waiting_bytes += packed.bytes.len();
         self.waiting.push((packed, page));
-        if self.waiting_bytes >= self.shelf.store.object_bytes() {
+        if self.waiting_bytes >= self.shelf.store.object_bytes().min(self.most_object_bytes) {
             self.close_object().await;
         }
     }
@@ -145,13 +155,13 @@ impl<'a> Uploader<'a> {
         if let spot @ Some(_) = self.packer.and_then(|packer| packer.add(&key, &body)) {
             return Object { spot, ..object };
         }
-        let (mut done, stored) = oneshot::channel();
+        let (bucket, (mut done, stored)) = (self.bucket.clone(), oneshot::channel());
         self.in_flight.push_back(stored);
         self.shelf.store.host.spawn(async move {
             tokio::select! {
                 biased;
                 () = done.closed() => {}
-                () = store.bucket.put(&key, body) => drop(done.send(())),
+                () = bucket.put(&key, body) => drop(done.send(())),
             }
         });
         object

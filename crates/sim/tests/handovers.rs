@@ -4,7 +4,7 @@ use std::{cell::Cell, time::Duration};
 
 use futures::{StreamExt, future::join_all, join, stream};
 use lab::bucket::Capacity;
-use sim::{Cluster, Executor, Setup};
+use sim::{Cluster, Executor, Setup, Verb};
 use stores::Latency;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -121,6 +121,36 @@ fn a_survivor_replays_no_more_changes_than_it_has_memory_for() {
             };
             let (longest, ()) = join!(read_all, watch);
             assert!(most < MEMORY / 5 && longest < 10 * SECOND, "seed {seed}: {most} bytes, and {longest:?}");
+        });
+    }
+}
+
+/// Its writes land all over a table of 2,000 pages, so hundreds have changed again by the time that it stops.
+#[test]
+fn a_busy_database_arrives_with_the_pages_that_it_is_changing() {
+    for seed in 0..2 {
+        on_nodes(seed, 2, 1 << 30, async |cluster| {
+            let names = create_merchants(cluster, 12, 30).await;
+            let name = names.iter().find(|it| cluster.owner_of(it) == Some(1)).unwrap();
+            let rows = format!("SELECT g, 0, {NOTE} FROM generate_series(0, 7999) g");
+            let table = format!("CREATE TABLE {name}.busy (id int PRIMARY KEY, n int, note text)");
+            send(cluster, &format!("{table}; INSERT INTO {name}.busy {rows}")).await;
+            let write = async |turn: u32| {
+                cluster.sleep(turn * SECOND / 1000).await;
+                let id = cluster.dice.within(0..8000);
+                send(cluster, &format!("UPDATE {name}.busy SET n = n + 1 WHERE id = {id}")).await
+            };
+            let page_reads = || cluster.bucket.census().get(&(Verb::Get, "/db/")).copied().unwrap_or(0);
+            let leave = async {
+                cluster.sleep(2 * SECOND).await;
+                let before = page_reads();
+                cluster.shut_down(1).await;
+                before
+            };
+            let (waits, before) = join!(join_all((0..5000).map(write)), leave);
+            let (longest, reads) = (waits.into_iter().max().unwrap(), page_reads() - before);
+            assert_eq!(cluster.owner_of(name), Some(0));
+            assert!(reads < 100, "seed {seed}: {reads} reads, and {longest:?}");
         });
     }
 }

@@ -387,6 +387,8 @@ pub enum Request {
     ShipSlice(Timestamp, Duration, Slice),
     /// As `Scan`, for one that [keeps answers](sql::across::Gather::keeps_answers). From format 15.
     ScanForAnswers(Arc<Scan>, Vec<(GroupId, bool)>),
+    /// As `Expect`, for a shard that has stopped, with the pages of its last snapshot. From format 15.
+    ExpectNow(Box<Arriving>),
 }
 
 /// The waves that give a moment its [place in the order](crate::cluster::ordering).

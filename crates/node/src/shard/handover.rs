@@ -13,7 +13,7 @@ use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 use bucket::Bucket;
 use futures::{FutureExt, future::join_all};
 use host::{Host, TICK};
-use pages::PAGE_SIZE;
+use pages::{MOST_COLD_PAGES, PAGE_SIZE};
 use protocol::{
     Arrival, Clock, IncarnationId, Lease, Log, Members, Record, Settlement, ShardId, Ticket, VOTE_TIME,
 };
@@ -58,6 +58,10 @@ const PAGES_FOR_EACH: f32 = 80.0;
 const MOST_PAGES: usize = 64 << 10;
 /// A busy shard changes while its taker fetches, and a large one takes long. We stop after so many rounds of that.
 const MOST_ROUNDS: usize = 3;
+/// Or once it has no more changes than this, which mostly fit in its last manifest.
+const MOST_LEFT_BYTES: usize = 1 << 20;
+/// A move that can wait is put off if a busy group's pages have not arrived, but only so many times.
+const MOST_TIMES_PUT_OFF: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Reason {
@@ -152,15 +156,23 @@ impl Handovers {
         }
         // A node that is cut off from the bucket still answers pings, and looks invitingly idle.
         self.peers.call(to, Request::Confirm).await.map_err(|_| Cause::Unreachable)?.result?;
-        all(self.shards.open_in(group).iter().map(|shard| self.prepare_both(shard, to, reason, share)))
-            .await?;
+        let open = self.shards.open_in(group);
+        let prepared = join_all(open.iter().map(|shard| self.prepare_both(shard, to, reason, share))).await;
+        drop(open);
+        if prepared.into_iter().sum::<Result<usize, _>>()? > MOST_COLD_PAGES
+            && self.can_wait(reason)
+            && group.state.lock().late_handovers < MOST_TIMES_PUT_OFF
+        {
+            return Err(self.put_off(group));
+        }
         self.host.timeout(STALLS_LAST, self.outwait_stalls()).await;
 
         if mem::replace(&mut group.state.lock().has_handover, true) {
             return Err(Cause::Moving.into());
         }
         let call_off = || group.state.lock().has_handover = false;
-        let shards = self.stop_and_empty(group, reason, share).await.inspect_err(|_| call_off())?;
+        let (shards, changed) =
+            self.stop_and_empty(group, reason, share).await.inspect_err(|_| call_off())?;
         let _counted = self.count(to).inspect_err(|_| {
             resume(group, &shards);
             call_off();
@@ -179,9 +191,10 @@ impl Handovers {
         let ours = group.pass_on();
         let (garbage, next) =
             (ours.garbage(), ours.passed_on(Lease { holder: to, arrival: Arrival::HandedOver, clock }));
-        for shard in shards.iter().filter(|_| has_maps()) {
-            let (peers, expect) =
-                (self.peers.clone(), self.expect(shard, next.records.get(&shard.id), Vec::new()));
+        for (shard, pages) in shards.iter().zip(changed).filter(|_| has_maps()) {
+            let arriving = self.arriving(shard, next.records.get(&shard.id), pages);
+            let expect = if bucket::format::active() >= 15 { Request::ExpectNow } else { Request::Expect };
+            let (peers, expect) = (self.peers.clone(), expect(arriving));
             self.host.duty(async move { drop(peers.call(to, expect).await) });
         }
         if !share.time(share.round_trips(1.5), next.claim(&self.bucket)).await {
@@ -214,14 +227,14 @@ impl Handovers {
         Ok(())
     }
 
-    /// Returns the group's open shards. One that turns out to be in the middle of an upload stays stopped, so that it
+    /// Returns the group's open shards, and the pages in each one's last snapshot. One that turns out to be in the middle of an upload stays stopped, so that it
     /// begins no other, and the rest serve until that has ended.
     async fn stop_and_empty(
         &self,
         group: &Group,
         reason: Reason,
         share: &Share<'_>,
-    ) -> Result<Vec<Arc<Shard>>, Refusal> {
+    ) -> Result<(Vec<Arc<Shard>>, Vec<Vec<u32>>), Refusal> {
         // Or a group whose snapshots are all slow would be stopped again and again, and never move.
         let (usual, late) = (self.longest_pause(reason), group.state.lock().late_handovers);
         let pause = usual.saturating_mul(2u32.saturating_pow(late)).min(ANSWER_DEADLINE).max(usual);
@@ -236,19 +249,25 @@ impl Handovers {
                 if reason == Reason::SlowLog
                     || self.host.timeout(LONGEST_PAUSE / 4, uploads()).await.is_some()
                 {
-                    return all(shards.iter().map(|shard| self.empty_log(shard, reason, share))).await;
+                    let changed = |shard: &Arc<Shard>| shard.state.lock().history.tip().state;
+                    let changed = Vec::from_iter(shards.iter().map(|shard| changed(shard).changed_pages()));
+                    all(shards.iter().map(|shard| self.empty_log(shard, reason, share))).await?;
+                    return Ok(changed);
                 }
                 resume(group, shards.iter().filter(|shard| uploaded(shard).now_or_never().is_some()));
                 uploads().await;
             }
         };
-        let emptied = self.host.timeout(pause, emptied).await.unwrap_or_else(|| {
-            let mut state = group.state.lock();
-            (state.stays_until, state.late_handovers) = (self.host.now() + LATELY, late.saturating_add(1));
-            Err(Cause::BucketSlow.into())
-        });
-        emptied.inspect_err(|_| resume(group, &shards))?;
-        Ok(shards)
+        let emptied = self.host.timeout(pause, emptied).await.unwrap_or_else(|| Err(self.put_off(group)));
+        let changed = emptied.inspect_err(|_| resume(group, &shards))?;
+        Ok((shards, changed))
+    }
+
+    fn put_off(&self, group: &Group) -> Refusal {
+        let mut state = group.state.lock();
+        state.stays_until = self.host.now() + LATELY;
+        state.late_handovers = state.late_handovers.saturating_add(1);
+        Cause::BucketSlow.into()
     }
 
     fn can_wait(&self, reason: Reason) -> bool {
@@ -263,53 +282,47 @@ impl Handovers {
         }
     }
 
-    /// Prepares the shard here, and has its taker fetch what we have of it in memory.
+    /// Prepares the shard here, and has its taker fetch what we have of it in memory. Returns how many pages that is, if they
+    /// have not all arrived.
     async fn prepare_both(
         &self,
         shard: &Arc<Shard>,
         to: IncarnationId,
         reason: Reason,
         share: &Share<'_>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<usize, Refusal> {
         let may_warm = has_maps() && reason != Reason::SlowLog && to != self.log.writer();
         let (rounds, patience) =
             if self.can_wait(reason) { (MOST_ROUNDS, LONGEST_PAUSE) } else { (1, LONGEST_PAUSE / 4) };
+        let mut cold_pages = 0;
         for _ in 0..rounds {
-            let dirty_bytes = shard.state.lock().unpublished_bytes();
             self.prepare(shard, reason, share).await?;
             let rate = shard.state.lock().traffic.rate(self.host.now());
             let most = if may_warm { MOST_PAGES.min((rate * PAGES_FOR_EACH) as usize) } else { 0 };
             let pages = shard.settled().state.working_set(most).await;
-            if pages.is_empty() {
+            let count = pages.len();
+            if count == 0 {
                 break;
             }
             let record = shard.group.state.lock().directory.records.get(&shard.id).cloned();
-            let allowed = time_for(pages.len() * PAGE_SIZE);
-            let fetching =
-                share.time(allowed, self.peers.call(to, self.expect(shard, record.as_ref(), pages)));
-            let is_warm = match self.host.timeout(patience, fetching).await {
-                Some(response) => response.map_err(|_| Cause::Unreachable)?.result.is_ok(),
-                None => false,
-            };
-            // One that changes as fast as we prepare it gains nothing by another round.
-            let left_bytes = shard.state.lock().unpublished_bytes();
-            if is_warm && (left_bytes <= MOST_DIRTY_BYTES || left_bytes > dirty_bytes / 2) {
+            let fetching = self.peers.call(to, Request::Expect(self.arriving(shard, record.as_ref(), pages)));
+            let is_warm =
+                match self.host.timeout(patience, share.time(time_for(count * PAGE_SIZE), fetching)).await {
+                    Some(response) => response.map_err(|_| Cause::Unreachable)?.result.is_ok(),
+                    None => false,
+                };
+            cold_pages = if is_warm { 0 } else { count };
+            if is_warm && shard.state.lock().unpublished_bytes() <= MOST_LEFT_BYTES {
                 break;
             }
         }
-        Ok(())
+        Ok(cold_pages)
     }
 
-    fn expect(&self, shard: &Shard, record: Option<&Record>, pages: Vec<u32>) -> Request {
+    fn arriving(&self, shard: &Shard, record: Option<&Record>, pages: Vec<u32>) -> Box<Arriving> {
         let (record, rates) =
             (record.cloned().unwrap_or_default(), shard.state.lock().traffic.rates(self.host.now()));
-        Request::Expect(Box::new(Arriving {
-            shard: shard.id.clone(),
-            epoch: shard.epoch.next(),
-            record,
-            rates,
-            pages,
-        }))
+        Box::new(Arriving { shard: shard.id.clone(), epoch: shard.epoch.next(), record, rates, pages })
     }
 
     /// Does what can be done while we still serve, and fails if we would stop serving in vain.

@@ -1,10 +1,10 @@
 //! Shards whose snapshots we have opened before they are ours.
 //!
 //! A [giver](super::handover) announces a shard while it still serves it, so that we fetch the pages that it has in memory.
-//! It does so again with its last snapshot, which we then read while it stores our lease. An [heir](super::heir) reads ahead
+//! It does so again with its last snapshot, which we then read, with the pages that it changed, while it stores our lease. An [heir](super::heir) reads ahead
 //! unasked. Either only saves time: a rebuild uses a head start only if its record names that very snapshot.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use host::{Host, Instant, Map};
 use pages::{Archive, Image, PageStore};
@@ -17,6 +17,9 @@ use crate::{
     shared::Context,
     times::LATELY,
 };
+
+/// Two round trips: one for an index, and one for the pages.
+const PATIENCE_FOR_LAST_PAGES: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Expected {
@@ -65,24 +68,43 @@ impl HeadStarts {
         std::mem::take(&mut *slot.lock().await)
     }
 
-    /// Returns whether it has all that was asked for. Damage is for the transaction that needs the page to report.
-    pub async fn expect(self: &Arc<Self>, Arriving { shard, epoch, record, rates, pages }: Arriving) -> bool {
+    /// Returns false if it ran out of time. Damage is for the transaction that needs the page to report.
+    pub async fn expect(self: &Arc<Self>, arriving: Arriving) -> bool {
         let fetch = async {
-            let slot = self.slot(&shard);
-            let mut expected = slot.lock().await;
-            expected.rates = Some(rates);
-            // Otherwise the rebuild may well begin from a later one.
-            (record.logs.is_empty() && !record.is_former).then_some(())?;
-            if !expected.head_start.as_ref().is_some_and(|it| it.is_for(&record, epoch)) {
-                let earlier = expected.head_start.as_ref().map(|it| &it.state().0);
-                let opened =
-                    Snapshotted(&self.pages).open_after(earlier, &shard, &record, epoch).await.ok()?;
-                expected.head_start = Some(HeadStart::new(&record, epoch, opened));
-            }
-            let image = expected.head_start.as_ref()?.state().1.clone();
-            drop(expected);
-            image.fetch_working_set(pages).await.ok()
+            let image = self.open(&mut *self.slot(&arriving.shard).lock().await, &arriving).await?;
+            image.fetch_working_set(arriving.pages, false).await.ok()
         };
         self.host.timeout(LONGEST_PAUSE, fetch).await.is_some()
+    }
+
+    /// The shard is opened only once it has these pages. They come in a few requests, where each write would miss several.
+    pub async fn expect_now(self: &Arc<Self>, arriving: Arriving) {
+        let fetch = async {
+            let slot = self.slot(&arriving.shard);
+            let mut expected = slot.lock().await;
+            let image = self.open(&mut expected, &arriving).await?;
+            let mut fetch = pin!(image.fetch_working_set(arriving.pages, true));
+            if self.host.timeout(PATIENCE_FOR_LAST_PAGES, &mut fetch).await.is_none() {
+                drop(expected);
+                fetch.await.ok()?;
+            }
+            Some(())
+        };
+        self.host.timeout(LONGEST_PAUSE, fetch).await;
+    }
+
+    async fn open(&self, expected: &mut Expected, arriving: &Arriving) -> Option<Image> {
+        let Arriving { shard, epoch, record, rates, .. } = arriving;
+        expected.rates = Some(*rates);
+        // Otherwise the rebuild may well begin from a later one.
+        if !record.logs.is_empty() || record.is_former {
+            return None;
+        }
+        if !expected.head_start.as_ref().is_some_and(|it| it.is_for(record, *epoch)) {
+            let earlier = expected.head_start.as_ref().map(|it| &it.state().0);
+            let opened = Snapshotted(&self.pages).open_after(earlier, shard, record, *epoch).await.ok()?;
+            expected.head_start = Some(HeadStart::new(record, *epoch, opened));
+        }
+        Some(expected.head_start.as_ref()?.state().1.clone())
     }
 }
