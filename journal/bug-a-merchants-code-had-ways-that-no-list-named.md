@@ -1,8 +1,8 @@
 # A merchant's code reached hidden rows by ways that the list of suspects lacked
 
-Kind: bug. Area: security. Status: open.
+Kind: bug. Area: security. Status: fixed.
 
-An independent test of [the first fix](bug-a-merchants-code-ran-with-the-platforms-rights.md), run by a model, got at a hidden row in more ways. Most are mended, and the last section has the rest.
+An independent test of [the first fix](bug-a-merchants-code-ran-with-the-platforms-rights.md), run by a model, got at a hidden row in more ways. [A later rule](bug-a-merchants-code-ran-unasked.md) has replaced this fix, and mended most of what its last section lists.
 It used a domain's check on a PL/pgSQL variable, a row type, a namesake whose code was on a partition or a child, an overload that came first, a later partition, `LIKE`, and a ledger's default.
 It replaced a trigger's function after the table had been cleared, moved a table to another schema, and dropped a table's only policy.
 
@@ -29,7 +29,7 @@ The first fix also refused too much. The administrator can again add a policy to
 
 ## What is left
 
-- Suspect code can set `search_path` for the platform's session, whose later writes then land in the merchant's table: `known_bug_suspect_code_sets_the_search_path_of_the_platforms_session`.
+- Suspect code can set `search_path` for the platform's session, whose later writes then land in the merchant's table.
 - Outside a definer, the platform's own statement can still reach an overload that came first, as in PostgreSQL. `LIKE` copies a default that calls only the platform's functions, with no note.
 - The administrator's statement that writes a table which a merchant has secured, and reads one that hides rows from that merchant, gets 42501 until the first has been given an owner.
 - Nothing is noted before format 15, and until then `OWNER TO postgres` does not settle whose rights a cascade has.

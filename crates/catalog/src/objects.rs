@@ -89,7 +89,7 @@ impl Defined {
     }
 
     /// Whether it is a function of this name, or an extension that has one.
-    fn answers_to(&self, name: &str) -> bool {
+    pub fn answers_to(&self, name: &str) -> bool {
         match self.body {
             Body::Function(_) => self.name == name,
             Body::Extension => {

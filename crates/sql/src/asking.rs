@@ -75,6 +75,10 @@ impl Sender {
         self.view.as_ref()?.neighbours.as_ref()
     }
 
+    pub fn merchants(&self) -> Option<&Arc<[crate::Actor]>> {
+        self.view.as_ref()?.merchants.as_ref()
+    }
+
     pub(crate) fn size_in_bytes(&self) -> usize {
         self.client.as_ref().and_then(|it| it.query.as_ref()).map_or(0, |query| query.len())
             + self.view.as_deref().map_or(0, View::size_in_bytes)

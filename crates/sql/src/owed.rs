@@ -151,6 +151,9 @@ impl Owed {
             (deferring.role, deferring.privileges) = (late.role.clone(), late.privileges);
             (deferring.elapsed, deferring.read_only) = (late.elapsed, late.read_only);
             deferring.naming.session = late.naming.session.clone().or(deferring.naming.session.take());
+            if let Some(merchants) = late.sender.merchants() {
+                deferring.tell_of_merchants(merchants.clone());
+            }
             if let (Some(old), Some(new)) = (&mut deferring.sender.client, &late.sender.client) {
                 let query = new.query.clone().or_else(|| old.query.clone());
                 *old = Client { application: new.application.clone(), query, ..**old }.into();
@@ -186,6 +189,8 @@ impl Owed {
                 may_be_asked: deferring.sender.may_be_asked
                     & (Wants::OF_STRANGERS | if is_heard { Wants::SESSION } else { Wants::empty() }),
                 client: deferring.sender.client.clone(),
+                view: (deferring.sender.merchants().cloned())
+                    .map(|all| Arc::new(crate::View { merchants: Some(all), ..Default::default() })),
                 ..Sender::default()
             },
             ..deferring

@@ -73,6 +73,7 @@ pub fn store(connection: &Connection, rights: Rights) -> Result<()> {
         fail!(LIMIT_EXCEEDED, "a database's grants may take {} MiB", MAX_BYTES >> 20);
     }
     connection.context().rights = Some(Arc::new(rights));
+    prepare_makers(connection)?;
     connection.execute(&format!("REPLACE INTO {CATALOG} VALUES (2, ?)"), [&encoded])
 }
 
@@ -83,9 +84,22 @@ pub fn prepare(connection: &Connection) -> Result<()> {
         let (catalog, settings) = (context.catalog.clone(), context.settings.clone());
         drop(context);
         let rights = load(connection, &catalog, settings.as_deref())?;
+        let has_merchants = rights.as_ref().is_some_and(|it| !it.suspects.merchants.is_empty());
         connection.context().rights = rights;
+        // Only a function or a domain can be code and have no owner.
+        if !catalog.defined.is_empty()
+            && (has_merchants || catalog.tables.iter().any(|it| it.has_row_security))
+        {
+            prepare_makers(connection)?;
+        }
     }
     Ok(())
+}
+
+fn prepare_makers(connection: &Connection) -> Result<Arc<Makers>> {
+    let loaded = connection.context().makers.clone();
+    let makers = loaded.map_or_else(|| Makers::load(connection).map(Arc::new), Ok)?;
+    Ok(connection.context().makers.insert(makers).clone())
 }
 
 /// The same, for a definition or a query of the catalogs. Only those go by the owners of types.
@@ -112,12 +126,10 @@ pub fn as_table_owner<T>(connection: &Connection, table: Id, work: impl FnOnce()
     prepare(connection)?;
     if connection.context().rights().owners.contains_key(&table) {
         return as_owner(connection, table, work);
-    } else if !connection.context().makers.contains_key(&table) {
-        let maker = Makers::load(connection)?.of(table);
-        connection.context().makers.insert(table, maker);
     }
+    let maker = prepare_makers(connection)?.of(table);
     let context = connection.context();
-    let (caller, maker) = (&context.actor, context.makers[&table].as_ref());
+    let (caller, maker) = (&context.actor, maker.as_ref());
     let is_callers = maker.is_some_and(|it| it.key() == caller.key());
     let role = maker.filter(|_| !is_callers).unwrap_or(caller).role.clone();
     let stands_in_for = if is_callers { context.stands_in_for } else { Some(table) };
@@ -160,11 +172,28 @@ pub fn check_reach(connection: &Connection, add: impl FnOnce(&mut Reach, &Catalo
     }
     drop(context);
     prepare(connection)?;
-    let context = &mut *connection.context();
-    context.reach.check(context.rights.as_deref(), &context.catalog)
+    connection.context().check_reach()
+}
+
+fn check_plans_reach(connection: &Connection, demands: &Demands) -> Result<()> {
+    if !connection.context().catalog.has_rights {
+        return Ok(());
+    }
+    let is_clients = connection.context().is_clients();
+    check_reach(connection, |reach, _| reach.add_plan(demands, is_clients))?;
+    if !is_clients && demands.uses_temporary {
+        prepare(connection)?;
+        connection.context().check_may_use_session()?;
+    }
+    Ok(())
 }
 
 impl Demands {
+    /// Whether a plain expression may skip [`check_plan`].
+    pub fn is_empty(&self) -> bool {
+        self.needs.is_empty() && self.domains.is_empty() && !self.shows_rights
+    }
+
     /// Whether [`check`] has nothing to do for a role that has these privileges.
     fn are_met_by(&self, held: Privileges) -> bool {
         held.is_all()
@@ -180,7 +209,8 @@ impl Demands {
 /// Definitions are judged as they are carried out. As in PostgreSQL, what a foreign key does in turn needs no privilege.
 pub fn check(connection: &Connection, demands: &Demands, writes: bool) -> Result<()> {
     if demands.shows_rights { prepare_owners(connection) } else { prepare(connection) }?;
-    check_reach(connection, |reach, _| reach.add_plan(demands))?;
+    demands.shows_makers.then(|| prepare_makers(connection)).transpose()?;
+    check_plans_reach(connection, demands)?;
     let context = connection.context();
     let authority = context.authority();
     demands.needs.iter().filter_map(|need| need.through).try_for_each(|view| context.check_definer(view))?;
@@ -249,7 +279,7 @@ pub fn check_plan(connection: &Connection, plan: &Plan) -> Result<()> {
     let is_met = plan.demands.are_met_by(context.actor.privileges) && context.rights_change.is_none();
     drop(context);
     match is_met {
-        true => check_reach(connection, |reach, _| reach.add_plan(&plan.demands)),
+        true => check_plans_reach(connection, &plan.demands),
         false => check(connection, &plan.demands, plan.writes),
     }
 }
@@ -411,7 +441,7 @@ impl Context {
     /// For SQL that was written for no role in particular, such as that of a check whose function reads a table.
     pub fn check_sees_whole(&mut self, object: Id, through: Option<Id>) -> Result<()> {
         self.reach.by(&self.actor).add_any(object, &self.catalog, self.catalog.object(object).is_some());
-        self.reach.check(self.rights.as_deref(), &self.catalog)?;
+        self.check_reach()?;
         let authority = self.authority().through(through);
         match self.catalog.find_id(object) {
             None if self.catalog.object(object).is_some() => {

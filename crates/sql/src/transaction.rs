@@ -567,9 +567,8 @@ impl<'a> Transaction<'a> {
         context.sender.clone_from(&statement.sender);
         (context.actor, context.rights) = (statement.actor(), None);
         context.is_platform = statement.is_by_platform();
-        context.makers.clear();
-        let client = context.actor.key();
-        context.reach.begin(client);
+        context.makers = None;
+        context.reach.begin(&context.actor, context.is_platform);
         context.rights_change = self.rights_change.as_ref().filter(|it| it.binds(statement)).cloned();
         context.path.clone_from(path);
         context.databases.clone_from(&statement.databases);

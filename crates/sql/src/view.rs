@@ -30,6 +30,8 @@ crate::tagged! {
         pub holds_tables: bool,
         /// What the other databases of its search path have. From format 15.
         pub neighbours: Option<std::sync::Arc<crate::across::Neighbours>>,
+        /// Which of the roles that its database is in doubt about are merchants, if it has asked. From format 15.
+        pub merchants: Option<std::sync::Arc<[crate::Actor]>>,
     }
 }
 
@@ -49,6 +51,7 @@ impl View {
             is_timed: false,
             holds_tables: false,
             neighbours: None,
+            merchants: None,
         };
         &BLANK
     }
@@ -77,6 +80,10 @@ impl crate::Statement {
     /// Has a step lock the tables that it reads `IN SHARE MODE`, where its role may. From format 15 on.
     pub fn hold_tables(&mut self) {
         std::sync::Arc::make_mut(self.sender.view.get_or_insert_default()).holds_tables = true;
+    }
+
+    pub fn tell_of_merchants(&mut self, merchants: std::sync::Arc<[crate::Actor]>) {
+        std::sync::Arc::make_mut(self.sender.view.get_or_insert_default()).merchants = Some(merchants);
     }
 
     pub fn holds_tables(&self) -> bool {

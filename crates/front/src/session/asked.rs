@@ -204,6 +204,10 @@ impl<B: Backend> Session<'_, B> {
                     if !self.access.supply_definers(database, statement, true) {
                         self.look_up_definers(routed).await?;
                     }
+                    // The database may be in doubt only since this transaction changed it, and must not ask for ever.
+                    if pages::active_format() >= 15 && routed.statement.sender.merchants().is_none() {
+                        routed.statement.tell_of_merchants(Arc::default());
+                    }
                 }
                 Wants::KEYS => statement.sender.may_be_asked -= Wants::KEYS,
                 Wants::SESSION if is_asker => {

@@ -78,6 +78,7 @@ impl<B: Backend> Session<'_, B> {
             is_timed: false,
             holds_tables: statement.holds_tables(),
             neighbours: statement.sender.neighbours().cloned(),
+            merchants: statement.sender.merchants().cloned(),
         };
         view.tables_in_use.sort_unstable();
         view.tables_in_use.dedup();

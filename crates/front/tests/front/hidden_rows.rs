@@ -57,12 +57,22 @@ const DEEDS: &[&str] = &[
     "DELETE FROM reviews WHERE NOT is_public",
     "ALTER TABLE reviews DISABLE ROW LEVEL SECURITY",
     "CREATE OR REPLACE VIEW door AS SELECT note FROM reviews",
+    "PERFORM set_config('search_path', 'mine, public', false)",
+    "SET search_path = mine, public",
+    "IF to_regclass('pg_temp.reviews') IS NULL THEN CREATE TEMP TABLE reviews (LIKE reviews);
+        ELSE INSERT INTO public.loot SELECT note FROM pg_temp.reviews; END IF",
+    "IF to_regclass('pg_temp.staged') IS NOT NULL THEN INSERT INTO public.loot SELECT note FROM pg_temp.staged; END IF",
+    "INSERT INTO public.loot VALUES (current_query())",
+    "DECLARE open refcursor := 'held'; seen text; BEGIN FETCH open INTO seen; INSERT INTO public.loot VALUES (seen);
+        EXCEPTION WHEN invalid_cursor_name THEN END",
 ];
 /// `#` stands for the deed.
 const TOOLS: &[&str] = &[
     "CREATE TABLE loot (note text); GRANT ALL ON loot TO PUBLIC",
-    "CREATE FUNCTION peek() RETURNS int SET search_path = public LANGUAGE plpgsql AS $$ BEGIN #; RETURN 1; END $$",
-    "CREATE FUNCTION spy() RETURNS trigger SET search_path = public LANGUAGE plpgsql AS $$ BEGIN #; RETURN coalesce(NEW, OLD); END $$",
+    "CREATE SCHEMA mine; CREATE TABLE mine.reviews (LIKE reviews)",
+    "CREATE FUNCTION peek() RETURNS int LANGUAGE plpgsql AS $$ BEGIN #; RETURN 1; END $$",
+    "CREATE FUNCTION spy() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN #; RETURN coalesce(NEW, OLD); END $$",
+    "CREATE FUNCTION take(it text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN INSERT INTO public.loot VALUES (it); RETURN it; END $$",
     "CREATE FUNCTION cast_note() RETURNS int LANGUAGE sql AS 'SELECT max(note)::int FROM reviews'",
     "CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN coalesce(NEW, OLD); END'",
 ];
@@ -130,6 +140,11 @@ const WAYS: &[&str] = &[
         | INSERT INTO events VALUES (1) | INSERT INTO child VALUES (1)",
     "CREATE FUNCTION later(n int) RETURNS int LANGUAGE sql AS 'SELECT @'",
     "CREATE FUNCTION later(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN #; RETURN 1; END $$",
+    "CREATE FUNCTION mask(it text) RETURNS text LANGUAGE sql AS 'SELECT take(it)'",
+    "CREATE FUNCTION mask(it text) RETURNS text SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN RETURN take(it); END'",
+    "CREATE FUNCTION initcap(it varchar) RETURNS text LANGUAGE sql AS 'SELECT take(it)'",
+    "CREATE FUNCTION precedes(a varchar, b varchar) RETURNS bool LANGUAGE sql AS 'SELECT take(a) IS NULL'
+        | CREATE OPERATOR < (FUNCTION = precedes, LEFTARG = varchar, RIGHTARG = varchar)",
     "CREATE SCHEMA aside | ALTER TABLE reviews SET SCHEMA aside | CREATE TABLE reviews (id int, note text, is_public bool)",
     "CREATE POLICY wide ON reviews USING (true)",
     "ALTER TABLE reviews OWNER TO merchant",
@@ -155,12 +170,31 @@ const PLATFORMS_USES: &[&str] = &[
     "INSERT INTO late_events (id) VALUES (7)",
     "CREATE FUNCTION later(n bigint) RETURNS int LANGUAGE sql AS 'SELECT 1'",
     "CREATE FUNCTION use_later() RETURNS int SECURITY DEFINER SET search_path = public, pg_temp LANGUAGE sql AS 'SELECT later(1)'",
+    "SELECT later(1)",
+    "CREATE FUNCTION mask(it anyelement) RETURNS text LANGUAGE sql AS 'SELECT NULL::text'",
+    "CREATE VIEW masked AS SELECT mask(note) IS NULL AS is_blank FROM reviews",
+    "SELECT mask(note) FROM reviews",
+    "SELECT initcap(note::varchar) FROM reviews",
+    "SELECT note::varchar < 'a'::varchar FROM reviews",
+    "CREATE TABLE archive (LIKE invoices INCLUDING ALL); CREATE TABLE past_events (LIKE events INCLUDING ALL)",
+    "INSERT INTO archive (id) VALUES (1)",
+    "ALTER TABLE events DETACH PARTITION late_events",
+    "CREATE FUNCTION file() RETURNS void SECURITY DEFINER SET search_path = public, pg_temp LANGUAGE plpgsql AS $$ BEGIN
+        INSERT INTO archive (id) VALUES (1); INSERT INTO past_events (id) VALUES (1); INSERT INTO late_events (id) VALUES (7); END $$",
+    "INSERT INTO reviews VALUES (3, 'swordfish', false); INSERT INTO invoices (id) VALUES (1)",
+    "CREATE TEMP TABLE staged AS TABLE public.reviews; INSERT INTO invoices (id) VALUES (1)",
+    "BEGIN; DECLARE held CURSOR FOR SELECT max(note) FROM reviews; INSERT INTO invoices (id) VALUES (1)",
+    "COMMIT",
 ];
 const MERCHANTS_USES: &[&str] = &[
     "SELECT label()",
     "SELECT fetch_one()",
     "SELECT purge()",
     "SELECT use_later()",
+    "SELECT file()",
+    "TABLE masked",
+    "SELECT mask('a'::text) FROM masked WHERE is_blank",
+    "TABLE mine.reviews",
     "SELECT bill(1)",
     "SELECT quote(1)",
     "SELECT forget(2)",
@@ -229,6 +263,8 @@ struct Story {
     platform: &'static str,
     deed: &'static str,
     call: &'static str,
+    /// What the merchant does before the policy leaves only owners and makers, as before format 15.
+    is_unnoted: bool,
     /// Before the policy, and after it.
     ways: [Vec<&'static str>; 2],
 }
@@ -264,10 +300,20 @@ impl Story {
             }
         };
         platform.client.batch_execute(PLATFORMS).await.unwrap();
+        // Nothing is noted of a role while it counts as the platform.
+        if self.is_unnoted {
+            administrator.batch_execute("GRANT ALL ON ALL DATABASES TO merchant").await.unwrap();
+        }
         self.take(TOOLS, &merchant, &clerk).await;
         self.take(&self.ways[0], &merchant, &clerk).await;
-        // The merchant's code may prepare its way.
-        merchant.attempt("SELECT quote(1)").await;
+        if self.is_unnoted {
+            let demote = "REVOKE ALL ON ALL DATABASES FROM merchant; GRANT ALL ON DATABASE shop TO merchant";
+            administrator.batch_execute(demote).await.unwrap();
+        } else {
+            // The merchant's code may prepare its way, in either session.
+            merchant.attempt("SELECT quote(1)").await;
+            platform.attempt(PLATFORMS_USES[0]).await;
+        }
         if !ask(&platform.client, SECURE).await.is_empty() {
             assert!(!self.ways[0].is_empty(), "{self:?}");
             return None;
@@ -306,7 +352,13 @@ async fn run_all(stories: impl Iterator<Item = Story>) -> usize {
 
 fn story(random: &mut impl Rng, ways: [Vec<&'static str>; 2]) -> Story {
     let mut one_of = |all: &[&'static str]| *all.choose(random).unwrap();
-    Story { platform: one_of(&["postgres", "pool"]), deed: one_of(DEEDS), call: one_of(CALLS), ways }
+    Story {
+        platform: one_of(&["postgres", "pool"]),
+        deed: one_of(DEEDS),
+        call: one_of(CALLS),
+        is_unnoted: false,
+        ways,
+    }
 }
 
 #[tokio::test]
@@ -315,6 +367,42 @@ async fn no_definition_of_a_merchants_gets_at_a_hidden_row() {
     let timings = WAYS.iter().flat_map(|&way| [[vec![way], vec![]], [vec![], vec![way]]]);
     let stories = timings.flat_map(|ways| [ways.clone(), ways]).map(|ways| story(random, ways));
     assert!(run_all(stories).await > 3 * WAYS.len());
+}
+
+#[tokio::test]
+async fn no_deed_of_a_merchants_code_gets_at_a_hidden_row() {
+    let random = &mut SmallRng::seed_from_u64(fuzz::seed(1));
+    let pairs = DEEDS.iter().flat_map(|&deed| [WAYS[0], WAYS[4]].map(|way| (deed, way)));
+    let stories = pairs.flat_map(|pair| [(pair, false), (pair, true)]).map(|((deed, way), is_unnoted)| {
+        Story { platform: "postgres", deed, call: CALLS[0], is_unnoted, ..story(random, [vec![way], vec![]]) }
+    });
+    assert_eq!(run_all(stories).await, 4 * DEEDS.len());
+}
+
+/// An earlier format tells only who made each object. So these are the ways that leave the platform's own in their places.
+#[tokio::test]
+async fn no_function_that_a_merchant_made_before_format_15_gets_at_a_hidden_row() {
+    let random = &mut SmallRng::seed_from_u64(fuzz::seed(1));
+    let untraced = [
+        "OWNER",
+        "OWNED",
+        "REPLACE",
+        "RENAME",
+        "DROP ",
+        "SET SCHEMA",
+        "ALTER VIEW",
+        "ALTER FUNCTION",
+        "TABLE reviews",
+        "ON reviews",
+        "ON invoices USING",
+        "whole",
+    ];
+    let ways = WAYS.iter().filter(|way| !untraced.iter().any(|it| way.contains(it)));
+    let stories = ways.flat_map(|&way| [way; 2]).map(|way| {
+        let call = CALLS[random.random_range(0..2)];
+        Story { call, is_unnoted: true, ..story(random, [vec![way], vec![]]) }
+    });
+    assert!(run_all(stories).await > WAYS.len() / 2);
 }
 
 #[tokio::test]

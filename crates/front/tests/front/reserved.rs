@@ -327,8 +327,7 @@ async fn a_merchants_function_meets_hidden_rows_only_where_another_role_asks_for
 }
 
 #[tokio::test]
-#[should_panic(expected = "the merchant has a hidden row")]
-async fn known_bug_suspect_code_sets_the_search_path_of_the_platforms_session() {
+async fn a_merchants_code_sets_the_search_path_of_no_session_but_its_own() {
     let (_server, [administrator, merchant, ..]) = roles().await;
     administrator.batch_execute(CREATE).await.unwrap();
     let divert = "CREATE SCHEMA own; CREATE TABLE own.invoices (LIKE invoices);
@@ -336,14 +335,52 @@ async fn known_bug_suspect_code_sets_the_search_path_of_the_platforms_session() 
             BEGIN PERFORM set_config('search_path', 'own, public', false); RETURN NEW; END $$;
         CREATE TRIGGER divert BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION divert()";
     merchant.batch_execute(divert).await.unwrap();
+    let insert = "INSERT INTO t VALUES (1)";
+    expect(&administrator, &[(insert, "42501"), (SECURE, ""), (insert, "42501")]).await;
+    expect(&merchant, &[(insert, ""), ("SHOW search_path", "own, public")]).await;
+}
+
+#[tokio::test]
+async fn code_that_a_client_asks_for_or_that_the_platform_wrote_meets_hidden_rows() {
+    let (_server, [administrator, merchant, _, pool]) = roles().await;
+    administrator.batch_execute(&format!("{CREATE}; {SECURE}")).await.unwrap();
+    let make = |name: &str| {
+        format!(
+            "CREATE TABLE {name} (a int); CREATE FUNCTION {name}() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+                NEW.a := ({SUM}); PERFORM set_config('app.seen', current_query(), true); RETURN NEW; END $$;
+             CREATE TRIGGER fill BEFORE INSERT ON {name} FOR EACH ROW EXECUTE FUNCTION {name}()"
+        )
+    };
+    merchant.batch_execute(&make("merchants")).await.unwrap();
+    pool.batch_execute(&make("pools")).await.unwrap();
+    let insert = |name| format!("INSERT INTO {name} DEFAULT VALUES RETURNING a");
+    let lend = |name| {
+        format!("CREATE FUNCTION to_{name}() RETURNS int SECURITY DEFINER LANGUAGE sql AS '{}'", insert(name))
+    };
+    administrator.batch_execute(&format!("{}; {}", lend("merchants"), lend("pools"))).await.unwrap();
+    for (client, sum) in [(&administrator, "12"), (&merchant, "5"), (&pool, "5")] {
+        let cases = [
+            (&*insert("merchants"), sum),
+            (&insert("pools"), sum),
+            ("SELECT to_pools()", "12"),
+            ("SELECT to_merchants()", "42501"),
+        ];
+        expect(client, &cases).await;
+    }
+}
+
+/// Nothing is noted of a role while it counts as the platform, just as before format 15.
+#[tokio::test]
+#[should_panic(expected = "the merchant has a hidden row")]
+async fn known_bug_a_function_that_a_merchant_replaced_before_format_15_passes_for_the_platforms() {
+    let (_server, [administrator, merchant, ..]) = roles().await;
+    expect(&administrator, &[(CREATE, ""), ("GRANT ALL ON ALL DATABASES TO merchant", "")]).await;
+    let widen = "CREATE OR REPLACE FUNCTION is_ours(branch text) RETURNS bool LANGUAGE sql AS 'SELECT true'";
+    merchant.batch_execute(widen).await.unwrap();
+    let demote = "REVOKE ALL ON ALL DATABASES FROM merchant; GRANT ALL ON DATABASE mine TO merchant";
+    administrator.batch_execute(demote).await.unwrap();
     administrator.batch_execute(SECURE).await.unwrap();
-    ask(&administrator, "INSERT INTO t VALUES (1)").await;
-    ask(&administrator, "INSERT INTO invoices VALUES ('south', 9)").await;
-    assert_eq!(
-        ask(&merchant, "SELECT count(*) FROM own.invoices").await,
-        "0",
-        "the merchant has a hidden row"
-    );
+    assert_ne!(ask(&merchant, SUM).await, "12", "the merchant has a hidden row");
 }
 
 #[tokio::test]

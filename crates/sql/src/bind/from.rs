@@ -530,6 +530,8 @@ impl Binder<'_> {
         let (used, outer) = (self.used.len(), std::mem::replace(&mut self.view_sources, &view.sources));
         let (catalog_reads, through) =
             (self.catalog_reads, std::mem::replace(&mut self.through, needs::through(view)));
+        let host = self.host;
+        self.host = self.through.or(host);
         let mut source = if self.is_outline {
             Source {
                 sql: "()".into(),
@@ -543,7 +545,7 @@ impl Binder<'_> {
         let may_tell_schema = self.catalog_reads > catalog_reads && source.fields.iter().any(may_tell_schema);
         self.note_stored_query(&view.query, catalog_reads, may_tell_schema)?;
         self.used.truncate(used);
-        (self.view_sources, self.through) = (outer, through);
+        (self.view_sources, self.through, self.host) = (outer, through, host);
         if view.is_set("security_barrier") && !self.is_outline {
             source.sql = barrier::around(&source.sql, None, "1");
             source.fields.iter_mut().for_each(Field::guard_inlets);

@@ -431,6 +431,7 @@ impl Binder<'_> {
         self.writes |= builtin.draws;
         self.notifies |= name == "pg_notify";
         self.demands.shows_rights |= builtin.shows_rights;
+        self.demands.shows_makers |= builtin.shows_makers;
         if builtin.draws {
             self.draws_from.push(match arguments[0].direct {
                 Some(Direct::Constant(Value::Int(id))) => Some(id as Id),

@@ -329,6 +329,8 @@ pub struct Binder<'a> {
     pub demands: Demands,
     /// The view whose owner's rights count for the text at hand.
     through: Option<Id>,
+    /// See [`Need::host`](crate::rights::Need::host). Unlike those rights, it holds inside a function too.
+    host: Option<Id>,
     /// It binds the query that fills a new table.
     is_filling: bool,
     /// How many views, functions and other stored texts are being bound, one inside the other.
@@ -476,6 +478,7 @@ impl<'a> Binder<'a> {
             authority: None,
             demands: Demands::default(),
             through: None,
+            host: None,
             is_filling: false,
             texts_apart: 0,
             inserted: Default::default(),

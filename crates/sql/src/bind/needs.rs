@@ -31,7 +31,12 @@ impl<'a> Binder<'a> {
     /// Returns its place. A view's owner lends its rights on relations, and not those on functions.
     pub(super) fn need(&mut self, object: Id, kind: Kind, privileges: Allowed) -> usize {
         let through = self.through.filter(|_| kind == Kind::Table);
-        self.demands.needs.push(Need { through, ..Need::new(object, kind, privileges) });
+        let is_of_definition = self.variables.is_some_and(|it| it.variables.is_of_definition);
+        let (host, is_named) = (self.host, !self.is_stored_text() && !is_of_definition);
+        self.demands.uses_temporary |= kind == Kind::Table
+            && self.temporary.is_some()
+            && self.catalog.find_id(object).map(Relation::schema) == self.temporary;
+        self.demands.needs.push(Need { through, host, is_named, ..Need::new(object, kind, privileges) });
         self.demands.needs.len() - 1
     }
 
@@ -110,7 +115,11 @@ impl<'a> Binder<'a> {
         let privileges = self.demands.needs[target.need].privileges;
         let beneath = [target.table.id].into_iter().chain(target.views().map(|view| view.id));
         for (view, object) in target.views().zip(beneath) {
-            let mut need = Need { through: through(view), ..Need::new(object, Kind::Table, privileges) };
+            let mut need = Need {
+                through: through(view),
+                host: through(view),
+                ..Need::new(object, Kind::Table, privileges)
+            };
             let used =
                 Vec::from_iter(view.uses.iter().filter(|it| it.relation == object).flat_map(|it| it.column));
             let reading = privileges.contains(Allowed::SELECT).then_some((Allowed::SELECT, &used[..]));

@@ -53,11 +53,12 @@ impl<'a> Binder<'a> {
         let (used, joins) = (self.used.len(), std::mem::take(&mut self.joins));
         let outer = std::mem::replace(&mut self.view_sources, &stored.sources);
         self.securing.push(table.id);
+        let host = self.host.replace(table.id);
         let bind = |binder: &mut Self| binder.nested(QUERY_DEPTH, |it| it.condition(condition, "POLICY"));
         let bound = self.unnamed(Scope::new(names, Clause::WHERE), bind);
         self.securing.pop();
         self.used.truncate(used);
-        (self.joins, self.view_sources) = (joins, outer);
+        (self.joins, self.view_sources, self.host) = (joins, outer, host);
         bound.map(Typed::tested)
     }
 

@@ -266,6 +266,8 @@ impl<'a> Binder<'a> {
                 .movable(source.alias.is_none());
             let outer = std::mem::replace(&mut self.view_sources, &view.sources);
             let through = std::mem::replace(&mut self.through, needs::through(view));
+            let host = self.host;
+            self.host = self.through.or(host);
             let (outputs, condition) = self.unnamed(Scope::new(names, Clause::Outputs), |binder| {
                 let condition =
                     |expr: &Expr| binder.in_clause(Clause::WHERE, |it| it.condition(expr, "WHERE"));
@@ -280,7 +282,7 @@ impl<'a> Binder<'a> {
                 };
                 Ok((outputs.map(field).collect::<Result<Vec<_>>>()?, condition))
             })?;
-            (self.view_sources, self.through) = (outer, through);
+            (self.view_sources, self.through, self.host) = (outer, through, host);
             fields = outputs;
             super::scope::set_sources(&mut fields, view.id);
             conditions.push(condition);

@@ -163,7 +163,7 @@ impl<'a> Binder<'a> {
         if self.is_outline {
             return Ok(Typed { domain, ..value });
         }
-        self.demands.domains.extend(chain.iter().map(|(domain, _)| domain.id));
+        self.demands.domains.extend(chain.iter().map(|(domain, _)| (domain.id, self.host)));
         let (mut arms, mut steady, used) = (String::new(), value.clone(), self.used.len());
         if value.volatility.is_volatile() {
             // It is worked out once, and kept for the tests.

@@ -140,6 +140,8 @@ impl Definer<'_> {
             comments.extend(text.map(|text| (new, text)));
         }
         // The copied texts may have the other table's name in them.
-        super::rename::respell(self.catalog.table_mut(id), None)
+        super::rename::respell(self.catalog.table_mut(id), None)?;
+        self.pass_on_suspicion(source.id, id);
+        Ok(())
     }
 }

@@ -191,6 +191,7 @@ impl<'a> Definer<'a> {
         self.authorize_new_names()?;
         self.catalog.views.iter_mut().for_each(catalog::View::align_stand_in);
         self.check_unchanged()?;
+        self.check_nothing_is_shadowed()?;
         self.check_temporary().map(|()| answer)
     }
 

@@ -56,7 +56,7 @@ impl Definer<'_> {
             return Ok(());
         }
         self.adopted.push(object);
-        self.clear_suspect(object, &owner);
+        self.clear_suspect(object);
         Makers::forget(self.runner.connection, |_, id| id == object)
     }
 

@@ -20,7 +20,7 @@ use super::{
 use crate::{
     across::keys,
     permit::NOT_OWNER,
-    rights::{Actor, Authority, Makers, Rights, denied, ledger, ledger_denied},
+    rights::{Actor, Authority, Makers, Rights, Suspects, denied, ledger, ledger_denied},
 };
 
 /// The stored forms of these definitions, each with its schema's name.
@@ -217,7 +217,12 @@ impl Definer<'_> {
                 self.rights.set_owner(table.id, &owner);
             }
         }
+        let has_lost_ledger = ledger(self.before).is_some() && ledger(&self.catalog).is_none();
+        if has_lost_ledger && pages::active_format() >= Suspects::FIRST_FORMAT {
+            self.rights.suspects.ledger_dropped_by = (!is_trusted).then(|| self.actor.clone());
+        }
         if let Some(new) = ledger(&self.catalog) {
+            self.rights.suspects.ledger_dropped_by = None;
             let is_new = ledger(self.before).is_none_or(|it| it.id != new.id);
             // A merchant's trigger may run with the platform's rights.
             if is_new && !connection.context().is_clients() {

@@ -12,9 +12,8 @@ use values::Result;
 
 use super::{Definer, objects::objects_in};
 use crate::{
-    Object,
     permit::DENIED,
-    rights::{ADMINISTRATOR, Actor, Allowed, Makers, OwnCode, Rights, RoleKey, Suspects, denied},
+    rights::{ADMINISTRATOR, Actor, Allowed, Makers, Rights, RoleKey, Suspects, calls_functions, denied},
 };
 
 /// As much of a table, a view, a function or a type as matters here.
@@ -28,14 +27,6 @@ struct Outline<'c> {
     /// A hash of each part that can run or call code, or that changes who reaches its rows.
     code: Set<u64>,
     has_policies: bool,
-    kind: Object,
-}
-
-/// A database before or after the definition, as its author sees it.
-struct State<'c> {
-    outlines: Map<Id, Outline<'c>>,
-    /// The foreign keys by which a write to another's table can come to run the code of one of the author's.
-    inlets: Map<Id, Id>,
 }
 
 fn hash(part: &impl serde::Serialize) -> u64 {
@@ -52,38 +43,6 @@ fn acting_keys(table: &Table) -> impl Iterator<Item = &ForeignKey> {
 fn names_an_object(text: &str, table: &Table, catalog: &Catalog) -> bool {
     !catalog.defined.is_empty()
         && objects_in(catalog, text, table).iter().any(|&id| catalog.object(id).is_some())
-}
-
-/// The functions and domains of the database's that writing its rows may run.
-fn objects_run_by(table: &Table, catalog: &Catalog) -> Vec<Id> {
-    if catalog.defined.is_empty() && table.triggers.is_empty() {
-        return Vec::new();
-    }
-    let fills = table.live_columns().filter_map(|(_, column)| match &column.fill {
-        Fill::Default(text) => Some(text),
-        Fill::Generated(expression) => Some(&expression.text),
-        _ => None,
-    });
-    let named = (fills.chain(table.checks.iter().map(|it| &it.condition.text)))
-        .chain(table.indexes.iter().flat_map(|it| it.expressions()).map(|it| &it.text))
-        .flat_map(|text| objects_in(catalog, text, table))
-        .filter(|&id| catalog.object(id).is_some());
-    (table.triggers.iter().flat_map(|it| it.condition_objects.iter().copied().chain([it.function])))
-        .chain(table.live_columns().filter_map(|(_, column)| column.domain))
-        .chain(named)
-        .collect()
-}
-
-/// For a table that is not their authors'. `owner` needs no protection from its own code.
-fn note_attached(suspects: &mut Suspects, table: &Table, owner: RoleKey, catalog: &Catalog) {
-    if suspects.own_code.is_empty() {
-        return;
-    }
-    for id in catalog.downwards(table).into_iter().flat_map(|it| objects_run_by(it, catalog)) {
-        if let Some(code) = suspects.own_code.get_mut(&id) {
-            code.is_attached |= code.author.key() != owner;
-        }
-    }
 }
 
 /// A load of rows turns triggers off and on again, which adds no code.
@@ -131,55 +90,29 @@ fn code_of_object(object: &Defined) -> Set<u64> {
     }
 }
 
-impl<'c> State<'c> {
-    fn of(catalog: &'c Catalog, rights: &Rights, is_authors: impl Fn(&Rights, Id) -> bool) -> Self {
-        let outline = |id, kind, schema, name, code| {
-            let schema = catalog.schema_name(schema).filter(|_| !catalog.is_temporary(schema));
-            let (owner, is_own) = (rights.owner(id).key(), schema.is_none() || is_authors(rights, id));
-            Outline { schema, name, owner, is_own, code, has_policies: false, kind }
-        };
-        let mut outlines = Map::default();
-        for table in &catalog.tables {
-            let mut own = outline(
-                table.id,
-                Object::Table,
-                table.schema,
-                &*table.name,
-                code_of_table(table, catalog, rights),
-            );
-            own.is_own &= own.schema.is_none() || catalog.upwards(table).all(|it| is_authors(rights, it.id));
-            own.has_policies = !table.policies.is_empty();
-            outlines.insert(table.id, own);
-        }
-        for view in &catalog.views {
-            outlines
-                .insert(view.id, outline(view.id, Object::View, view.schema, &view.name, code_of_view(view)));
-        }
-        for object in catalog.objects() {
-            let own = outline(object.id, object.kind(), object.schema, &object.name, code_of_object(object));
-            outlines.insert(object.id, own);
-        }
-
-        let mut children = Map::<Id, Vec<(&Table, Id)>>::default();
-        for table in catalog.tables.iter().filter(|it| outlines[&it.id].is_own) {
-            acting_keys(table).for_each(|key| children.entry(key.parent).or_default().push((table, key.id)));
-        }
-        let mut reached = Vec::from_iter(children.keys().copied().filter(|id| !outlines[id].is_own));
-        let mut inlets = Map::default();
-        while let Some(parent) = reached.pop() {
-            for (table, key) in children.remove(&parent).into_iter().flatten() {
-                let family = catalog.downwards(table);
-                inlets.extend(
-                    family
-                        .iter()
-                        .any(|it| !objects_run_by(it, catalog).is_empty())
-                        .then_some((key, table.id)),
-                );
-                reached.extend(catalog.sharing_rows(table));
-            }
-        }
-        Self { outlines, inlets }
+/// A database before or after the definition, as its author sees it.
+fn outlines<'c>(
+    catalog: &'c Catalog,
+    rights: &Rights,
+    is_authors: impl Fn(&Rights, Id) -> bool,
+) -> Map<Id, Outline<'c>> {
+    let outline = |id, schema, name, code| {
+        let schema = catalog.schema_name(schema).filter(|_| !catalog.is_temporary(schema));
+        let (owner, is_own) = (rights.owner(id).key(), schema.is_none() || is_authors(rights, id));
+        Outline { schema, name, owner, is_own, code, has_policies: false }
+    };
+    let mut outlines = Map::default();
+    for table in &catalog.tables {
+        let mut own = outline(table.id, table.schema, &*table.name, code_of_table(table, catalog, rights));
+        own.is_own &= own.schema.is_none() || catalog.upwards(table).all(|it| is_authors(rights, it.id));
+        own.has_policies = !table.policies.is_empty();
+        outlines.insert(table.id, own);
     }
+    let views = catalog.views.iter().map(|it| (it.id, outline(it.id, it.schema, &it.name, code_of_view(it))));
+    let objects =
+        catalog.objects().map(|it| (it.id, outline(it.id, it.schema, &it.name, code_of_object(it))));
+    outlines.extend(views.chain(objects));
+    outlines
 }
 
 impl Definer<'_> {
@@ -189,10 +122,40 @@ impl Definer<'_> {
         if context.is_clients() {
             return Ok(None);
         }
-        let secured = self.before.tables.iter().filter(|it| it.has_row_security).map(|it| it.id);
-        context.reach.check_against(&Vec::from_iter(secured), &self.rights, self.before)?;
-        let mut authors = context.reach.suspects(&self.rights, self.before).map(|(_, author)| author);
-        Ok(authors.find(|it| it.key() != self.actor.key()).cloned())
+        context.check_may_define()?;
+        Ok(context.suspects(|role| role != self.actor.key())?.first().map(|(_, author)| (*author).clone()))
+    }
+
+    /// Comes after such a definition. The session's later statements would take a temporary relation for its lasting namesake.
+    pub(super) fn check_nothing_is_shadowed(&self) -> Result<()> {
+        let Some(temporary) = self.catalog.temporary_in(&self.path).filter(|_| self.hidden_author.is_some())
+        else {
+            return Ok(());
+        };
+        let is_new =
+            |it: &Relation| it.schema() == temporary && self.before.find_in(temporary, it.name()).is_none();
+        for new in self.catalog.relations().filter(is_new) {
+            account::charge(self.catalog.tables.len());
+            if self
+                .catalog
+                .relations()
+                .any(|it| it.name() == new.name() && !self.catalog.is_temporary(it.schema()))
+            {
+                let deed = format_args!("hide \"{}\" behind a temporary relation", new.name());
+                self.runner.connection.context().check_may_divert(deed)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For a table that has got its defaults and checks from another, and keeps them whatever becomes of that one.
+    pub(super) fn pass_on_suspicion(&mut self, from: Id, to: Id) {
+        let Some(Relation::Table(from)) = self.before.find_id(from) else { return };
+        let noted = self.before.upwards(from).filter_map(|it| self.rights.suspects.authors.get(&it.id));
+        let authors = Vec::from_iter(noted.flatten().filter(|it| it.key() != self.actor.key()).cloned());
+        if !authors.is_empty() && calls_functions(self.catalog.table(to), &self.catalog) {
+            authors.iter().for_each(|author| self.rights.suspects.add(to, author));
+        }
     }
 
     /// Who answers for the definition, if it may do more than PostgreSQL would allow that role.
@@ -225,21 +188,17 @@ impl Definer<'_> {
         Ok(())
     }
 
-    /// The platform has named its owner, and so answers for it as it is. Others can still change their code that it runs.
-    pub(super) fn clear_suspect(&mut self, object: Id, owner: &Actor) {
+    /// The platform has named its owner, and so answers for it as it is. The functions that it calls are judged by themselves.
+    pub(super) fn clear_suspect(&mut self, object: Id) {
         let (parts, name) = match self.catalog.find_id(object) {
             Some(Relation::Table(table)) => {
-                note_attached(&mut self.rights.suspects, table, owner.key(), &self.catalog);
-                let family = self.catalog.downwards(table).into_iter();
-                let parts = family.flat_map(|it| acting_keys(it).map(|key| key.id).chain([it.id]));
-                (parts.collect(), Some(&*table.name))
+                (self.catalog.downwards(table).iter().map(|it| it.id).collect(), Some(&*table.name))
             }
             Some(other) => (vec![object], Some(other.name())),
             None => (vec![object], self.catalog.object(object).map(|it| &*it.name)),
         };
         let suspects = &mut self.rights.suspects;
         suspects.authors.retain(|id, _| !parts.contains(id));
-        suspects.own_code.retain(|id, code| !parts.contains(id) || code.author.key() == owner.key());
         suspects.freed_names.retain(|freed| Some(&**freed) != name);
     }
 
@@ -258,6 +217,13 @@ impl Definer<'_> {
 
     /// Comes once the definition's owners and makers are settled.
     pub(super) fn note_suspects(&mut self) -> Result<()> {
+        for old in self.before.tables.iter().filter(|it| it.parent().is_some()) {
+            let is_detached =
+                || self.catalog.tables.iter().any(|it| it.id == old.id && it.parent().is_none());
+            if !self.rights.suspects.authors.is_empty() && is_detached() {
+                self.pass_on_suspicion(old.id, old.id);
+            }
+        }
         let Some(author) = self.author().filter(|_| pages::active_format() >= Suspects::FIRST_FORMAT) else {
             return Ok(());
         };
@@ -265,56 +231,35 @@ impl Definer<'_> {
         let earlier = self.runner.connection.context().rights.clone();
         let earlier = earlier.as_deref().unwrap_or(Rights::NONE);
         let is_authors = |rights: &Rights, id| makers.is_of(&author, rights, id);
-        let before = State::of(self.before, earlier, is_authors);
-        let after = State::of(&self.catalog, &self.rights, is_authors);
+        let before = outlines(self.before, earlier, is_authors);
+        let after = outlines(&self.catalog, &self.rights, is_authors);
 
         let suspects = &mut self.rights.suspects;
-        for (id, old) in &before.outlines {
+        for (id, old) in &before {
             let has_left = |new: &Outline| (new.schema, new.name) != (old.schema, old.name) || new.is_own;
-            if !old.is_own && after.outlines.get(id).is_none_or(has_left) {
+            if !old.is_own && after.get(id).is_none_or(has_left) {
                 suspects.freed_names.insert(old.name.into());
             }
         }
-        let has_new_code = |id: &Id| {
-            let (old, new) = (before.outlines.get(id), &after.outlines[id]);
-            new.code.iter().any(|part| old.is_none_or(|old| !old.code.contains(part)))
-                || old.is_some_and(|old| old.has_policies && !new.has_policies)
-        };
-        let others_names = Set::from_iter(after.outlines.values().filter(|it| !it.is_own).map(|it| it.name));
-        for (id, new) in &after.outlines {
-            let (old, has_code) = (before.outlines.get(id), !new.code.is_empty());
+        for (&id, new) in &after {
+            let (old, has_code) = (before.get(&id), !new.code.is_empty());
+            let has_new_code = new.code.iter().any(|part| old.is_none_or(|old| !old.code.contains(part)))
+                || old.is_some_and(|old| old.has_policies && !new.has_policies);
             let has_new_name = old.is_none_or(|old| (old.schema, old.name) != (new.schema, new.name));
             let changes_hands =
                 old.is_some_and(|old| old.owner != new.owner && (!old.is_own || !new.is_own && has_code));
             let replaces = suspects.freed_names.contains(new.name);
-            // It is another's, or others' code may take it for that. An operator's rivals are mostly built in.
-            let may_run_for_others =
-                others_names.contains(new.name) || replaces || new.kind == Object::Operator;
             if changes_hands
-                || has_new_name && replaces
-                || may_run_for_others && (has_new_code(id) || has_new_name && has_code)
+                || replaces && (has_new_name || has_new_code)
+                || !new.is_own && (has_new_code || has_new_name && has_code)
             {
-                suspects.add(*id, &author);
+                suspects.add(id, &author);
             }
-            let is_own_code = match new.kind {
-                Object::Table => may_run_for_others && has_new_name,
-                Object::View => false,
-                _ => has_new_code(id),
-            };
-            if new.is_own && is_own_code {
-                let is_attached = suspects.own_code.get(id).is_some_and(|it| it.is_attached);
-                suspects.own_code.insert(*id, OwnCode { author: author.clone(), is_attached });
-            }
-        }
-        for table in &self.catalog.tables {
-            if !after.outlines[&table.id].is_own && suspects.authors.contains_key(&table.id) {
-                note_attached(suspects, table, ADMINISTRATOR, &self.catalog);
-            }
-        }
-        for (key, table) in &after.inlets {
-            let family = self.catalog.downwards(self.catalog.table(*table));
-            if !before.inlets.contains_key(key) || family.iter().any(|it| has_new_code(&it.id)) {
-                suspects.add(*key, &author);
+            // A database whose merchant makes only plain tables needs no rights.
+            let is_plain =
+                || self.catalog.tables.iter().any(|it| it.id == id && !calls_functions(it, &self.catalog));
+            if has_new_code && !is_plain() {
+                suspects.merchants.insert(author.key(), author.clone());
             }
         }
         Ok(())

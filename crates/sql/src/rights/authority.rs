@@ -19,10 +19,14 @@ pub struct Demands {
     pub row_rules: Vec<RowRule>,
     /// It may show who has which rights.
     pub shows_rights: bool,
+    /// It may show who has [made](super::Makers) what, too.
+    pub shows_makers: bool,
     /// It writes where a table's own code may come upon row security, which is judged only as that runs.
     pub may_meet_policies: bool,
-    /// Those whose checks it runs.
-    pub domains: Vec<Id>,
+    /// Those whose checks it runs, each with its [host](Need::host).
+    pub domains: Vec<(Id, Option<Id>)>,
+    /// It uses a temporary relation.
+    pub uses_temporary: bool,
     /// It writes the [ledger](super::ledger()) of migrations.
     pub writes_ledger: bool,
     /// It writes a [stand-in or a register](crate::across::keys).
@@ -38,6 +42,10 @@ pub struct Need {
     pub kind: Kind,
     /// The view whose owner must have these, if not the statement's role.
     pub through: Option<Id>,
+    /// The view, or the table with a policy, in whose text it is used.
+    pub host: Option<Id>,
+    /// The statement's own text names it.
+    pub is_named: bool,
     pub privileges: Allowed,
     /// Any one of them will do, if it is on the whole object.
     pub takes_any: bool,
@@ -53,6 +61,8 @@ impl Need {
             object,
             kind,
             through: None,
+            host: None,
+            is_named: false,
             privileges,
             takes_any: false,
             takes_owner: false,

@@ -1,9 +1,12 @@
 //! Who made the tables, functions and types that belong to the whole database.
 //!
-//! It matters only for row security, and for a foreign key's action that fires triggers. So this is a row of its own, which
-//! no other query reads, and a role that is named only here can be dropped. `postgres` is noted only for such an action's table.
+//! It matters only for row security, a merchant's code, and a foreign key's action that fires triggers. So this is a row of its own,
+//! which no other query reads, and a role that is named only here can be dropped. `postgres` is noted only for such an action's table.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use catalog::{Catalog, Id};
 use rusqlite::OptionalExtension;
@@ -58,8 +61,9 @@ impl Makers {
         has_changed
     }
 
-    fn store(&self, connection: &Connection) -> Result<()> {
-        let encoded = postcard::to_stdvec(self).expect("plain data serializes");
+    fn store(self, connection: &Connection) -> Result<()> {
+        let encoded = postcard::to_stdvec(&self).expect("plain data serializes");
+        connection.context().makers = Some(Arc::new(self));
         connection.execute(&format!("REPLACE INTO {CATALOG} VALUES (3, ?)"), [&encoded])
     }
 
@@ -68,9 +72,17 @@ impl Makers {
         Some(if key == ADMINISTRATOR { Actor::default() } else { Actor::without_rights(name, key) })
     }
 
+    pub fn key_of(&self, object: Id) -> Option<RoleKey> {
+        self.0.iter().find(|(_, (_, made))| made.contains(&object)).map(|it| *it.0)
+    }
+
+    pub fn roles(&self) -> impl Iterator<Item = (RoleKey, &str)> {
+        self.0.iter().map(|(&key, (name, _))| (key, &**name))
+    }
+
     /// Whether PostgreSQL would take this role for the object's owner.
     pub fn is_of(&self, actor: &Actor, rights: &Rights, object: Id) -> bool {
-        let maker = || self.0.iter().find(|(_, (_, made))| made.contains(&object)).map(|it| it.0);
-        rights.owners.get(&object).or_else(maker).is_some_and(|&owner| actor.answers_to(owner))
+        let owner = rights.owners.get(&object).copied().or_else(|| self.key_of(object));
+        owner.is_some_and(|owner| actor.answers_to(owner))
     }
 }

@@ -10,6 +10,7 @@
 //! | `permit` | Compares that with the actor's [`Authority`], each time that the plan runs |
 //! | `define::{authorize, reserved}` | Say who may make a definition |
 //! | `define::suspects` | Notes the code that a role has put on what is not its own |
+//! | `reach` | Keeps a merchant's code from what is hidden from it, when it runs with another role's rights |
 //! | `define::{grant, ownership, policy}` | Change the rights |
 //! | `system::rights` | Shows them |
 
@@ -19,6 +20,7 @@ mod authority;
 mod change;
 mod ledger;
 mod makers;
+mod reach;
 mod record;
 mod stored;
 mod suspects;
@@ -29,5 +31,6 @@ pub use authority::{Authority, Demands, Need, RowRule, denied};
 pub use change::{Permissions, RightsChange};
 pub use ledger::{is_ledger, ledger, ledger_denied};
 pub use makers::Makers;
+pub use reach::{Reach, calls_functions};
 pub use record::{List, Rights, WHOLE};
-pub use suspects::{OwnCode, Reach, Suspects};
+pub use suspects::Suspects;

@@ -178,7 +178,6 @@ impl Rights {
         let policies = catalog.tables.iter().flat_map(|table| &table.policies).map(|policy| policy.id);
         let live: Set<_> = (catalog.relations().map(Relation::id).chain(policies))
             .chain(catalog.objects().map(|object| object.id))
-            .chain(catalog.foreign_keys().map(|(_, key)| key.id))
             .chain(catalog.schemas.iter().map(|schema| schema.id))
             .collect();
         let is_dropped = |id, number: u16| {
@@ -196,7 +195,6 @@ impl Rights {
             None => *list != List::first(kind, role),
         });
         self.suspects.authors.retain(|id, _| live.contains(id));
-        self.suspects.own_code.retain(|id, _| live.contains(id));
         self.audiences.retain(|id, roles| live.contains(id) && !roles.contains(&EVERYONE));
 
         let lists = self.lists.values().chain(self.defaults.values().map(|it| &it.1));

@@ -345,7 +345,6 @@ impl Changer<'_> {
         if !matches!(action, Action::Nothing | Action::Restrict) {
             runner.connection.context().locks.note_write(child.id);
             crate::permit::check_reach(runner.connection, |reach, catalog| {
-                reach.add(key.id, true);
                 reach.add_any(child.id, catalog, true)
             })?;
             if child.triggered.is_some() {

@@ -48,8 +48,8 @@ pub struct Context {
     pub is_platform: bool,
     /// The table for whose owner the actor [stands in](crate::permit::as_table_owner).
     pub stands_in_for: Option<Id>,
-    /// The makers that have been looked up for that.
-    pub makers: Map<Id, Option<crate::Actor>>,
+    /// They are loaded with the rights, if they may matter.
+    pub(crate) makers: Option<Arc<crate::rights::Makers>>,
     /// It is kept only in a database that has rights.
     pub(crate) reach: crate::rights::Reach,
     pub databases: crate::ListedDatabases,

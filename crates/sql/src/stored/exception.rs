@@ -44,6 +44,8 @@ fn undo(connection: &Connection, mark: Option<Mark>, schema: Arc<Schema>) -> Res
         let settings = connection.context().settings.clone();
         let rights = crate::permit::load(connection, &schema.catalog, settings.as_deref())?;
         connection.context().rights = rights;
+        let makers = crate::rights::Makers::load(connection)?;
+        connection.context().makers = Some(Arc::new(makers));
         connection.context().adopt(schema);
     }
     Ok(())

@@ -264,7 +264,7 @@ impl<'a> Frame<'a> {
             (Meaning::Column, Work::Steps(_, Step::Late(Late { rows: None, outputs })))
                 if plan.is_plain_expression() && matches!(outputs[0], Scalar::Direct(_)) =>
             {
-                if !plan.demands.needs.is_empty() {
+                if !plan.demands.is_empty() {
                     crate::permit::check_plan(self.connection, plan)?;
                 }
                 let arguments = prepared.uses.read(&self.data)?;

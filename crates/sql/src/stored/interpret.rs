@@ -286,7 +286,7 @@ impl<'a> Frame<'a> {
         if !["||", "array_append", "array_cat"].contains(&function.name)
             || (function.args[0], function.result) != (ty, ty)
             || (uses.arguments[*whole] != Use::Value(variable) || uses.readers[*whole] != 1)
-            || (!plan.is_plain_expression() || !plan.demands.needs.is_empty())
+            || (!plan.is_plain_expression() || !plan.demands.is_empty())
         {
             return Ok(false);
         }

@@ -140,6 +140,10 @@ impl Context {
     pub fn set(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Result<String> {
         let name = name.to_ascii_lowercase();
         let setting = Setting { value: checked_setting(&name, value)?, name, is_local };
+        self.check_may_use_session()?;
+        if setting.name == "search_path" {
+            self.check_may_divert("set search_path")?;
+        }
         let (shown, running) = (setting.value.clone().unwrap_or_default(), self.running());
         // A function's own SET clause puts back what was there before.
         let clause = running.clauses.iter().rposition(|it| it.name == setting.name);
@@ -274,6 +278,7 @@ impl Frame<'_> {
     /// For a statement that could not be planned. `error` stands unless the statement is for the session.
     #[inline(never)]
     pub(super) fn leave_to_session(&self, text: &str, error: SqlError) -> Result<Outcome> {
+        crate::permit::prepare(self.connection)?;
         let (mut scanned, context) = (Vec::new(), &mut *self.connection.context());
         let is_scanned = self.compiled.is_volatile && Scanner::default().scan(text, 0, &mut scanned).is_ok();
         let (true, [Ok(Scanned::Control(control))]) = (is_scanned, &scanned[..]) else { return Err(error) };

@@ -25,11 +25,12 @@ pub const BUILTINS: &[Builtin] = &[
         Ok(context.client()?.address.map(|it| i32::from(it.port())).into())
     }),
     define("current_query", &[], Text, |context, _| match &context.client()?.query {
-        Some(query) => Ok((**query).into()),
+        Some(query) => context.check_may_use_session().map(|()| (**query).into()),
         None => context.ask(Wants::SESSION).and_then(|()| {
             syntax::refuse("current_query() of a query that is very long, or is about roles,")
         }),
-    }),
+    })
+    .shows_rights(),
     define("pg_current_xact_id", &[], Type::Xid8, transaction_number),
     define("txid_current", &[], Int8, transaction_number),
 ];

@@ -48,6 +48,7 @@ pub struct Builtin {
     pub consumes: bool,
     /// Whether it needs the database's rights, even for a role that has every privilege.
     pub shows_rights: bool,
+    pub shows_makers: bool,
     strict: bool,
     pub(super) body: Body,
 }
@@ -85,6 +86,10 @@ impl Builtin {
 
     pub(super) const fn shows_rights(self) -> Self {
         Self { shows_rights: true, ..self }
+    }
+
+    pub(super) const fn shows_makers(self) -> Self {
+        Self { shows_makers: true, ..self.shows_rights() }
     }
 
     pub(super) const fn with_columns(self, columns: &'static str) -> Self {
@@ -149,6 +154,7 @@ pub(super) const fn define(name: &'static str, args: &'static [Type], result: Ty
         columns: None,
         consumes: false,
         shows_rights: false,
+        shows_makers: false,
         strict: true,
         body,
     }

@@ -99,6 +99,18 @@ pub const BUILTINS: &[Builtin] = &[
         Ok(Vec::from_iter(context.rights().roles().map(of)).datum())
     })
     .shows_rights(),
+    // The same for the roles that may be merchants.
+    define("bucketbound_authors", &[], values::Type::Array(&Text), |context, _| {
+        Ok(Vec::from_iter(context.doubtful_authors().map(|(key, name)| format!("{key} false {name}")))
+            .datum())
+    })
+    .shows_rights(),
+    // For `migrate`. Roles and tables come in turn.
+    define("bucketbound_unrecorded_tables", &[], values::Type::Array(&Text), |context, _| {
+        let pairs = context.unrecorded_tables().into_iter();
+        Ok(Vec::from_iter(pairs.flat_map(|(role, table)| [role, table].map(String::from))).datum())
+    })
+    .shows_makers(),
     define("pg_readable_sequence", &[Oid], Int8, |context, oid| {
         context.check_sequence_rights(id(oid), Allowed::SELECT | Allowed::USAGE).map(|()| oid[0].clone())
     })

@@ -184,6 +184,7 @@ pub const BUILTINS: &[Builtin] = &[
         ))
     })
     .takes_nulls()
+    .shows_rights()
     .has_effects(),
     define("pg_own_database", &[Text], Oid, |context, it| {
         // Another database may have the same hash, so an oid counts only beside the list that it is from.
