@@ -26,6 +26,8 @@ pub struct Fleet {
     pub databases: Mutex<BTreeMap<String, Database>>,
     sample: Mutex<Sample>,
     concurrency: usize,
+    /// A database that has no ledger is new, whatever it holds.
+    accepts_unrecorded: bool,
 }
 
 pub struct Database {
@@ -44,12 +46,21 @@ pub enum Visit {
     Inspect,
     AcceptChanged,
     TakeOver,
+    /// Finds what would stop a migration before its first file.
+    Rehearse,
     Migrate,
 }
 
 impl Fleet {
-    pub fn new(server: Server, files: Vec<File>, concurrency: usize) -> Arc<Self> {
-        Arc::new(Self { server, files, databases: Mutex::default(), sample: Mutex::default(), concurrency })
+    pub fn new(server: Server, files: Vec<File>, concurrency: usize, accepts_unrecorded: bool) -> Arc<Self> {
+        Arc::new(Self {
+            server,
+            files,
+            databases: Mutex::default(),
+            sample: Mutex::default(),
+            concurrency,
+            accepts_unrecorded,
+        })
     }
 
     /// Gives the matching databases that are new to us or seem sound, in order, and forgets those that have been
@@ -124,7 +135,7 @@ impl Fleet {
     /// Dropping this future stops the workers.
     pub async fn visit(self: &Arc<Self>, visit: Visit, names: Vec<String>) {
         let label = match visit {
-            Visit::Survey | Visit::Inspect => "Checking",
+            Visit::Survey | Visit::Inspect | Visit::Rehearse => "Checking",
             Visit::AcceptChanged => "Accepting changes",
             Visit::TakeOver => "Taking ledgers over",
             Visit::Migrate => "Migrating",
@@ -166,7 +177,7 @@ impl Fleet {
             Visit::Inspect => {
                 let (standing, schema) = schema::inspect(own, name, &self.files).await?;
                 self.update(name, |it| (it.standing, it.schema) = (standing, schema));
-                Ok(())
+                self.check_is_new(own, pooled, name).await
             }
             Visit::AcceptChanged => {
                 for (at, file) in self.files.iter().enumerate() {
@@ -181,8 +192,31 @@ impl Fleet {
                 ledger::take_over(own, &self.files).await?;
                 self.read(own, name).await.map(drop)
             }
-            Visit::Migrate => self.migrate(own, name).await,
+            Visit::Rehearse => self.check_is_new(own, pooled, name).await,
+            Visit::Migrate => {
+                self.check_is_new(own, pooled, name).await?;
+                self.migrate(own, name).await
+            }
         }
+    }
+
+    async fn check_is_new(
+        &self,
+        own: &mut Session<'_>,
+        pooled: &mut Session<'_>,
+        name: &str,
+    ) -> Result<(), Error> {
+        let standing = self.standing(name);
+        if standing.applied == 0
+            && standing.can_advance(&self.files)
+            && !self.accepts_unrecorded
+            && let Some(trouble) = ledger::find_lost_lines(own, pooled, &self.files).await?
+            // Another run may have begun meanwhile, and made those tables.
+            && self.read(own, name).await?.applied == 0
+        {
+            self.update(name, |it| it.standing.trouble = Some(trouble));
+        }
+        Ok(())
     }
 
     fn standing(&self, name: &str) -> Standing {

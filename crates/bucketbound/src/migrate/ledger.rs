@@ -8,8 +8,12 @@
 //! No grant on a database lets a role change this table. But a merchant may have made it, and may have taken lines out. So no
 //! file is applied by a ledger that is another role's, or that has anything attached. Such a role's ledger is
 //! [taken over](take_over) only while it lacks no file. What we read from one is bounded, and counts for that database alone.
+//! Nor does a database pass for a new one just because it [has no ledger](find_lost_lines).
+
+use std::collections::BTreeSet;
 
 use postgres_protocol::escape::{escape_identifier, escape_literal};
+use sql::ALWAYS_THERE;
 use tokio_postgres::error::SqlState;
 
 use super::folder::File;
@@ -146,19 +150,81 @@ pub async fn read(session: &mut Session<'_>, database: &str, files: &[File]) -> 
         .map_or_else(Standing::of_error, |rows| Ok(Standing::of(&rows, files)))
 }
 
+/// Why a database whose ledger has no file may have had some all the same. `pooled` is connected to `postgres`.
+///
+/// A merchant that restores its own database makes every table anew, and may leave the ledger out or drop it.
+pub async fn find_lost_lines(
+    own: &mut Session<'_>,
+    pooled: &mut Session<'_>,
+    files: &[File],
+) -> Result<Option<Trouble>, Error> {
+    let names = match own.query("SELECT pg_catalog.unnest(pg_catalog.bucketbound_unrecorded_tables())").await
+    {
+        // The nodes of an earlier release cannot tell.
+        Err(error) if error.is(&SqlState::UNDEFINED_FUNCTION) => return Ok(None),
+        names => names?,
+    };
+    let mut platforms = BTreeSet::new();
+    for [role, table] in names.as_chunks().0 {
+        let deed = match table.exact(0) {
+            _ if platforms.contains(&role.exact(0)) => continue,
+            name if TABLE.strip_prefix("public.") == Some(&name) => "dropped it".into(),
+            name => match files.iter().find(|file| has_name(&file.text, &name)) {
+                Some(file) => format!("made the table {}, which {} names", table.text(0), file.name),
+                None => continue,
+            },
+        };
+        let is_platform = format!(
+            "SELECT pg_catalog.has_database_privilege({}, '{ALWAYS_THERE}', 'CREATE')",
+            escape_literal(&role.exact(0))
+        );
+        match pooled.query(&is_platform).await {
+            Ok(rows) if rows.first().is_some_and(|row| row.text(0) == "t") => platforms.insert(role.exact(0)),
+            Err(error) if !error.is(&SqlState::UNDEFINED_OBJECT) => return Err(error),
+            _ => {
+                return Ok(Some(Trouble::Diverged(format!(
+                    "no ledger says which files it has had, and {} has {deed}. If it has had some, restore its ledger. \
+                     If it has had none, pass --accept-unrecorded",
+                    role.text(0)
+                ))));
+            }
+        };
+    }
+    Ok(None)
+}
+
+fn has_name(text: &str, name: &str) -> bool {
+    let (text, name) = (text.to_lowercase(), name.replace('"', "\"\"").to_lowercase());
+    let is_of_word = |letter: char| letter.is_alphanumeric() || letter == '_';
+    text.match_indices(&name)
+        .any(|(at, _)| !text[..at].ends_with(is_of_word) && !text[at + name.len()..].starts_with(is_of_word))
+}
+
 /// Makes the ledger afresh from its lines, if it still has every file. So nothing is left that its maker has put on it.
+/// One that cannot be dropped is taken as it is, since its maker must not keep it.
 pub async fn take_over(session: &mut Session<'_>, files: &[File]) -> Result<(), Error> {
     let all = Vec::from_iter(files.iter().map(|file| file.version.to_string())).join(",");
+    let has_all = |table| {
+        format!(
+            "SELECT 1 / (coalesce(string_agg(version::text, ',' ORDER BY version), '') = '{all}')::int
+             FROM {table} WHERE applied_at IS NOT NULL"
+        )
+    };
+    let (is_plain, copy) = (guard(IS_PLAIN), &*format!("{TABLE}_taken"));
     let remake = format!(
-        "{}; CREATE TABLE {TABLE}_taken ({COLUMNS});
-         INSERT INTO {TABLE}_taken SELECT version, name, checksum, applied_at, error, schema_hash FROM {TABLE};
-         SELECT 1 / (coalesce(string_agg(version::text, ',' ORDER BY version), '') = '{all}')::int
-             FROM {TABLE}_taken WHERE applied_at IS NOT NULL;
-         DROP TABLE {TABLE}; {} INSERT INTO {TABLE} SELECT * FROM {TABLE}_taken; DROP TABLE {TABLE}_taken",
-        guard(IS_PLAIN),
+        "{is_plain}; CREATE TABLE {copy} ({COLUMNS});
+         INSERT INTO {copy} SELECT version, name, checksum, applied_at, error, schema_hash FROM {TABLE}; {};
+         DROP TABLE {TABLE}; {} INSERT INTO {TABLE} SELECT * FROM {copy}; DROP TABLE {copy}",
+        has_all(copy),
         create()
     );
-    session.query(&remake).await.map(drop)
+    match session.query(&remake).await {
+        Err(error) if !matches!(error, Error::Unavailable(_)) => {
+            let take = format!("{is_plain}; {}; ALTER TABLE {TABLE} OWNER TO CURRENT_USER", has_all(TABLE));
+            session.query(&take).await.map(drop)
+        }
+        remade => remade.map(drop),
+    }
 }
 
 /// Applies the file that has so many before it. The transaction is sent whole, so it never conflicts with

@@ -60,6 +60,9 @@ pub struct Args {
     /// Count a file that was edited after it was applied as applied, without running it again
     #[arg(long, env = "BUCKETBOUND_ACCEPT_CHANGED", conflicts_with_all = ["dry_run", "status", "canary"])]
     accept_changed: bool,
+    /// Apply every file to a database that has no ledger, even if a merchant has dropped that or made the tables
+    #[arg(long, env = "BUCKETBOUND_ACCEPT_UNRECORDED")]
+    accept_unrecorded: bool,
     /// Print JSON
     #[arg(long, env = "BUCKETBOUND_JSON")]
     json: bool,
@@ -68,7 +71,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let files = folder::read(&args.dir)?;
     let server = args.client.cluster.connect("migrate").await?;
-    let fleet = Fleet::new(server, files, args.client.concurrency.get());
+    let fleet = Fleet::new(server, files, args.client.concurrency.get(), args.accept_unrecorded);
 
     // Whatever is in flight at a signal commits whole or not at all, so there is nothing to wait for.
     let stop = stop_signal()?;
@@ -115,7 +118,8 @@ async fn work(args: &Args, fleet: &Arc<Fleet>, planned: &mut Vec<String>) -> Res
         behind.truncate(allowance);
         allowance -= behind.len();
         if args.dry_run {
-            *planned = behind;
+            fleet.visit(Visit::Rehearse, behind.clone()).await;
+            *planned = fleet.among(&behind, |it| it.can_advance(&fleet.files));
             break;
         } else if behind.is_empty() {
             break;

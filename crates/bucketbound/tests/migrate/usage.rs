@@ -162,6 +162,58 @@ async fn a_merchant_cannot_have_a_file_applied_twice() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_database_whose_merchant_has_lost_its_ledger_is_not_taken_for_a_new_one() -> Result<()> {
+    const RESTORE: &str = "CREATE TABLE restored AS TABLE balances; DROP TABLE balances; ALTER TABLE restored RENAME TO balances";
+    const DROP: &str = "DROP TABLE bucketbound_migrations";
+    let fleet = Fleet::small(6).await?;
+    let roles = "CREATE ROLE mill; GRANT ALL ON DATABASE m01, m02, m03, m04, m05 TO mill;
+        CREATE ROLE pool; GRANT ALL ON ALL DATABASES TO pool";
+    fleet.sql(roles).await?;
+    let run =
+        async |role, name, sql| fleet.sql(&format!("SET search_path = {name}; SET ROLE {role}; {sql}")).await;
+    // Neither a merchant's own table nor one that the platform has made tells of any file.
+    run("mill", "m05", "CREATE TABLE balances_seen (a int)").await?;
+    run("pool", "m06", RESTORE).await?;
+    fleet.write("1_credit.sql", CREDIT);
+    fleet.migrate("").await.exits(0);
+
+    run("postgres", "m01", DROP).await?;
+    run("mill", "m01", RESTORE).await?;
+    for name in ["m02", "m03", "m04"] {
+        remake_ledger(&fleet, name).await?;
+    }
+    run("mill", "m02", DROP).await?;
+    run("mill", "m03", "CREATE VIEW history AS TABLE bucketbound_migrations").await?;
+    run("mill", "m04", "CREATE TABLE bucketbound_migrations_taken (a int)").await?;
+    for flags in ["--status", "--dry-run", ""] {
+        let ended = fleet.migrate(flags).await.exits(1);
+        ended.says("mill has made the table balances, which 1_credit.sql names").says("mill has dropped it");
+    }
+    for name in ["m03", "m04"] {
+        let refusal = format!("{:?}", run("mill", name, "DROP TABLE bucketbound_migrations CASCADE").await);
+        assert!(refusal.contains("permission denied for table"), "{name} gave {refusal}");
+    }
+    assert_eq!(fleet.balances().await?, [1; 6]);
+    fleet.migrate("--accept-unrecorded").await.exits(0);
+    assert_eq!(fleet.balances().await?, [2, 2, 1, 1, 1, 1]);
+    Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "the file is missing from a database that passes for current")]
+async fn known_bug_a_merchant_restores_older_tables_beside_the_platforms_ledger() {
+    let fleet = Fleet::small(1).await.unwrap();
+    fleet.sql("CREATE ROLE mill; GRANT ALL ON DATABASE m01 TO mill; CREATE TABLE m01.dumped AS TABLE m01.balances").await.unwrap();
+    fleet.write("1_credit.sql", CREDIT);
+    fleet.migrate("").await.exits(0);
+    let restore = "SET ROLE mill; DROP TABLE m01.balances; CREATE TABLE m01.balances AS TABLE m01.dumped";
+    fleet.sql(restore).await.unwrap();
+    let is_current = fleet.migrate("").await.stdout.contains("1 current");
+    let has_file = fleet.balances().await.unwrap() == [1];
+    assert!(has_file || !is_current, "the file is missing from a database that passes for current");
+}
+
+#[tokio::test]
 async fn no_file_is_applied_by_a_ledger_that_could_lose_a_line() -> Result<()> {
     let attachments = [
         "CREATE FUNCTION swallow() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
