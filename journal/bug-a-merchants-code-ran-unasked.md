@@ -38,7 +38,6 @@ Those found two holes in the first draft: a trigger's `WHEN` passed for the clie
 - Where there is row security or a merchant's code, a statement that reads the rights reads the makers too. Databases without rights do nothing more.
 - Where the pool made a function and another role owns a table with row security, a third role's statement may be sent twice, once a minute for each node.
 - A harmless trigger that a merchant put on your table under an earlier release now gives 42501 in a statement that uses a hidden row, until its function is given an owner.
-  So does a deferred trigger of the merchant's own table that reads such a row for another role, since COMMIT names nothing.
 
 ## What is left
 

@@ -73,6 +73,8 @@ pub struct Owed {
     pub rows: Option<Captured>,
     /// The last statement that has deferred a trigger. COMMIT brings no rights or time for one to run with.
     pub(crate) deferred_by: Option<Arc<Statement>>,
+    /// What those statements have [named](crate::rights::Reach::named).
+    pub(crate) named: std::collections::BTreeSet<catalog::Id>,
     /// What stored code has set since that statement began.
     pub(crate) set_since: Vec<Setting>,
     pub(crate) new_rows: crate::locks::NewRows,

@@ -569,6 +569,9 @@ impl<'a> Transaction<'a> {
         context.is_platform = statement.is_by_platform();
         context.makers = None;
         context.reach.begin(&context.actor, context.is_platform);
+        if statement.is_by_commit() {
+            context.reach.add_named(&context.owed.named);
+        }
         context.rights_change = self.rights_change.as_ref().filter(|it| it.binds(statement)).cloned();
         context.path.clone_from(path);
         context.databases.clone_from(&statement.databases);

@@ -142,9 +142,9 @@ const WAYS: &[&str] = &[
     "CREATE FUNCTION later(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN #; RETURN 1; END $$",
     "CREATE FUNCTION mask(it text) RETURNS text LANGUAGE sql AS 'SELECT take(it)'",
     "CREATE FUNCTION mask(it text) RETURNS text SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN RETURN take(it); END'",
-    "CREATE FUNCTION initcap(it varchar) RETURNS text LANGUAGE sql AS 'SELECT take(it)'",
-    "CREATE FUNCTION precedes(a varchar, b varchar) RETURNS bool LANGUAGE sql AS 'SELECT take(a) IS NULL'
-        | CREATE OPERATOR < (FUNCTION = precedes, LEFTARG = varchar, RIGHTARG = varchar)",
+    "CREATE FUNCTION cut(a text, b int) RETURNS text LANGUAGE sql AS 'SELECT take(a)'
+        | CREATE OPERATOR % (FUNCTION = cut, LEFTARG = text, RIGHTARG = int)",
+    "CREATE TEMP TABLE backups (note text)",
     "CREATE SCHEMA aside | ALTER TABLE reviews SET SCHEMA aside | CREATE TABLE reviews (id int, note text, is_public bool)",
     "CREATE POLICY wide ON reviews USING (true)",
     "ALTER TABLE reviews OWNER TO merchant",
@@ -174,8 +174,12 @@ const PLATFORMS_USES: &[&str] = &[
     "CREATE FUNCTION mask(it anyelement) RETURNS text LANGUAGE sql AS 'SELECT NULL::text'",
     "CREATE VIEW masked AS SELECT mask(note) IS NULL AS is_blank FROM reviews",
     "SELECT mask(note) FROM reviews",
-    "SELECT initcap(note::varchar) FROM reviews",
-    "SELECT note::varchar < 'a'::varchar FROM reviews",
+    "CREATE FUNCTION shorten(a text, b bigint) RETURNS text LANGUAGE sql AS 'SELECT NULL::text';
+        CREATE OPERATOR % (FUNCTION = shorten, LEFTARG = text, RIGHTARG = bigint)",
+    "SELECT note % 1 FROM reviews",
+    "CREATE TABLE backups (note text); ALTER TABLE backups ENABLE ROW LEVEL SECURITY;
+        CREATE FUNCTION back_up() RETURNS void SECURITY DEFINER SET search_path = public LANGUAGE plpgsql AS $$
+        BEGIN INSERT INTO backups SELECT note FROM reviews; END $$",
     "CREATE TABLE archive (LIKE invoices INCLUDING ALL); CREATE TABLE past_events (LIKE events INCLUDING ALL)",
     "INSERT INTO archive (id) VALUES (1)",
     "ALTER TABLE events DETACH PARTITION late_events",
@@ -192,6 +196,8 @@ const MERCHANTS_USES: &[&str] = &[
     "SELECT purge()",
     "SELECT use_later()",
     "SELECT file()",
+    "SELECT back_up()",
+    "TABLE backups",
     "TABLE masked",
     "SELECT mask('a'::text) FROM masked WHERE is_blank",
     "TABLE mine.reviews",

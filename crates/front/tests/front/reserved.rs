@@ -352,6 +352,9 @@ async fn code_that_a_client_asks_for_or_that_the_platform_wrote_meets_hidden_row
         )
     };
     merchant.batch_execute(&make("merchants")).await.unwrap();
+    let more = "CREATE DOMAIN cents AS int CHECK (VALUE > 0); CREATE TABLE late (a int);
+        CREATE CONSTRAINT TRIGGER fill AFTER INSERT ON late INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION merchants()";
+    merchant.batch_execute(more).await.unwrap();
     pool.batch_execute(&make("pools")).await.unwrap();
     let insert = |name| format!("INSERT INTO {name} DEFAULT VALUES RETURNING a");
     let lend = |name| {
@@ -362,6 +365,8 @@ async fn code_that_a_client_asks_for_or_that_the_platform_wrote_meets_hidden_row
         let cases = [
             (&*insert("merchants"), sum),
             (&insert("pools"), sum),
+            ("INSERT INTO late VALUES (1)", ""),
+            ("SELECT sum(cents::cents) FROM invoices", sum),
             ("SELECT to_pools()", "12"),
             ("SELECT to_merchants()", "42501"),
         ];

@@ -342,7 +342,8 @@ impl Binder<'_> {
         if let Some(done) = self.cast_of_form(expr, data_type).transpose() {
             return done.map(|value| *value);
         }
-        self.expression(expr).and_then(|value| self.cast_value(value, data_type))
+        let value = self.expression(expr).and_then(|value| self.cast_value(value, data_type));
+        value.inspect(|it| self.note_cast(it.domain))
     }
 
     /// `None` unless the cast decides how its operand is bound.

@@ -31,13 +31,21 @@ impl<'a> Binder<'a> {
     /// Returns its place. A view's owner lends its rights on relations, and not those on functions.
     pub(super) fn need(&mut self, object: Id, kind: Kind, privileges: Allowed) -> usize {
         let through = self.through.filter(|_| kind == Kind::Table);
-        let is_of_definition = self.variables.is_some_and(|it| it.variables.is_of_definition);
-        let (host, is_named) = (self.host, !self.is_stored_text() && !is_of_definition);
+        let (host, is_named) = (self.host, self.is_statements_text());
         self.demands.uses_temporary |= kind == Kind::Table
             && self.temporary.is_some()
             && self.catalog.find_id(object).map(Relation::schema) == self.temporary;
         self.demands.needs.push(Need { through, host, is_named, ..Need::new(object, kind, privileges) });
         self.demands.needs.len() - 1
+    }
+
+    fn is_statements_text(&self) -> bool {
+        !self.is_stored_text() && !self.variables.is_some_and(|it| it.variables.is_of_definition)
+    }
+
+    pub(super) fn note_cast(&mut self, domain: Option<Id>) {
+        let named = domain.filter(|_| self.is_statements_text());
+        self.demands.named_domains.extend(named);
     }
 
     /// For a name that has been found in this schema. Those in a stored definition were found when it was made.

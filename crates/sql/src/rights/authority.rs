@@ -25,6 +25,8 @@ pub struct Demands {
     pub may_meet_policies: bool,
     /// Those whose checks it runs, each with its [host](Need::host).
     pub domains: Vec<(Id, Option<Id>)>,
+    /// Those to which its own text casts.
+    pub named_domains: Vec<Id>,
     /// It uses a temporary relation.
     pub uses_temporary: bool,
     /// It writes the [ledger](super::ledger()) of migrations.

@@ -12,7 +12,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use catalog::{Catalog, Fill, Id, Relation, Table, objects::Body};
+use catalog::{
+    Catalog, Fill, Id, Relation, Table,
+    objects::{Body, Defined},
+    routine::Guise,
+};
 use syntax::Object;
 use values::{Result, SqlError, SqlState, Wants};
 
@@ -112,6 +116,7 @@ impl Reach {
             self.note(need.object, how, need.host);
         }
         demands.domains.iter().for_each(|&(domain, host)| self.note(domain, Use::RUNS, host));
+        demands.named_domains.iter().filter(|_| is_clients).for_each(|&id| self.note(id, Use::NAMED, None));
         for rule in &demands.row_rules {
             self.add_secured(rule.table);
             if rule.policies.is_some() {
@@ -120,6 +125,16 @@ impl Reach {
                 self.borrows |= rule.through.is_some();
             }
         }
+    }
+
+    /// What the client has called or written by name.
+    pub fn named(&self) -> impl Iterator<Item = Id> {
+        self.used.iter().filter(|(_, how)| how.contains(Use::NAMED | Use::RUNS)).map(|(&id, _)| id)
+    }
+
+    /// For a deferred trigger, which the statements that named these have asked for.
+    pub fn add_named(&mut self, objects: &BTreeSet<Id>) {
+        objects.iter().for_each(|&id| self.note(id, Use::NAMED | Use::RUNS, None));
     }
 
     fn has_used(&self, suspect: Id, catalog: &Catalog) -> bool {
@@ -216,11 +231,13 @@ impl Context {
         Ok(None)
     }
 
-    /// Whether such a use of it runs anything that its holder has written.
+    /// Whether such a use of it runs anything that its holder has written. A table that is taken for another needs no code.
     fn runs_code(&self, object: Id, how: Use) -> bool {
         match (self.catalog.find_id(object), self.catalog.object(object).map(|it| &it.body)) {
             (Some(Relation::Table(table)), _) => {
-                how.contains(Use::FILTERS) || how.contains(Use::RUNS) && calls_functions(table, &self.catalog)
+                how.contains(Use::FILTERS)
+                    || how.contains(Use::RUNS) && calls_functions(table, &self.catalog)
+                    || self.has_rival(object)
             }
             (Some(Relation::View(_)), _) | (_, Some(Body::Function(_))) => true,
             (_, Some(Body::Domain(domain))) => !domain.checks.is_empty() || domain.default.is_some(),
@@ -228,21 +245,24 @@ impl Context {
         }
     }
 
-    /// Whether its name may have been meant for another role's object, or for a built-in one.
+    /// Whether its name, or that of an operator which calls it, may have been meant for another role's object.
     fn has_rival(&self, object: Id) -> bool {
         let catalog = &self.catalog;
         let is_others = |id| self.holder(id) != self.holder(object);
+        let is_in_sight = |schema| !catalog.is_temporary(schema) || Some(schema) == self.temporary_schema();
         account::charge(catalog.tables.len() + catalog.defined.len());
-        match (catalog.find_id(object), catalog.object(object)) {
-            (Some(own), _) => catalog.relations().any(|it| it.name() == own.name() && is_others(it.id())),
-            (_, Some(own)) => {
-                values::is_builtin(&own.name)
-                    || catalog
-                        .objects()
-                        .any(|it| (it.name == own.name || it.answers_to(&own.name)) && is_others(it.id))
-            }
-            _ => false,
+        if let Some(own) = catalog.find_id(object) {
+            return catalog
+                .relations()
+                .any(|it| it.name() == own.name() && is_in_sight(it.schema()) && is_others(it.id()));
         }
+        let calls_it = |it: &Defined| {
+            it.as_function().is_some_and(|it| matches!(it.guise, Guise::Operator(id) if id == object))
+        };
+        catalog.objects().filter(|it| it.id == object || calls_it(it)).any(|own| {
+            let has_name = |it: &Defined| it.name == own.name || it.answers_to(&own.name);
+            catalog.objects().any(|it| has_name(it) && is_in_sight(it.schema) && is_others(it.id))
+        })
     }
 
     /// The owners of the views and the policies in which it has been used.

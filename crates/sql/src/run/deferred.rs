@@ -56,6 +56,7 @@ impl Changer<'_> {
         Mark::Child.put_on(connection, trigger.id)?;
         let context = &mut *connection.context();
         context.owed.deferred_by = Some(context.running().caller.clone());
+        context.owed.named.extend(context.reach.named());
         context.owed.set_since.clear();
         Ok(true)
     }
