@@ -84,19 +84,24 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
     }
     let path = draft.path().to_owned();
-    let dropped = host.offload(move || sql::file::make_portable(pages.path(), &path)).await?;
+    let sql::file::Differences { indexes_left_out: dropped, renamed } =
+        host.offload(move || sql::file::make_portable(pages.path(), &path)).await?;
     draft.as_file().sync_all()?;
     let bytes = draft.persist_noclobber(&output)?.metadata()?.len();
 
     if json {
+        let renamed = Vec::from_iter(renamed.iter().map(|(name, new)| json!({"name": name, "in_file": new})));
         println!(
             "{:#}",
-            json!({"database": database, "file": output, "bytes": bytes, "indexes_left_out": dropped})
+            json!({"database": database, "file": output, "bytes": bytes, "indexes_left_out": dropped, "renamed": renamed})
         );
     } else {
         println!("Wrote {database} to {} ({bytes} bytes).", output.display());
         if dropped > 0 {
             println!("Indexes left out, since they need PostgreSQL's orders or functions: {dropped}.");
+        }
+        for (name, new) in renamed {
+            println!("{name:?} is {new:?} there, since SQLite would take its name for another.");
         }
     }
     Ok(())

@@ -1,5 +1,7 @@
 //! A database as an ordinary file on disk, for checking it and for giving it to other programs.
 
+mod true_names;
+
 use std::{path::Path, sync::Arc};
 
 use rusqlite::{Connection, types::FromSqlError};
@@ -18,6 +20,14 @@ use crate::{
 const MOST_FINDINGS: usize = 10;
 /// What an ordinary SQLite takes in one UNION.
 const MOST_UNITED: usize = 500;
+
+/// How a portable file differs from its database.
+#[derive(Debug, Default, PartialEq)]
+pub struct Differences {
+    pub indexes_left_out: usize,
+    /// The tables and columns whose names SQLite cannot have, each with the one that it has instead.
+    pub renamed: Vec<(String, String)>,
+}
 
 fn open(path: &Path) -> rusqlite::Result<Connection> {
     pages::heap::install();
@@ -53,7 +63,7 @@ pub fn check_integrity(path: &Path) -> Vec<String> {
 /// table keyed by NUMERIC, or change one with an index on an expression. Such indexes are dropped,
 /// and counted. Such tables are copied into SQLite's own order, and so are heaps, which would not show their keys. Every lasting row stays as it is,
 /// but for its dropped columns. The result is written afresh to the empty file `to`, since free space holds deleted rows.
-pub fn make_portable(path: &Path, to: &Path) -> rusqlite::Result<usize> {
+pub fn make_portable(path: &Path, to: &Path) -> rusqlite::Result<Differences> {
     let sqlite = open(path)?;
     let collations: Vec<_> = Collation::all().map(|it| format!(" COLLATE \"{}\"", it.name())).collect();
     let plain =
@@ -98,8 +108,9 @@ pub fn make_portable(path: &Path, to: &Path) -> rusqlite::Result<usize> {
     }
     remove_dropped_columns(&sqlite, &catalog)?;
     unite_partitions(&sqlite, &catalog)?;
+    let renamed = true_names::give_back(&sqlite, &catalog)?;
     sqlite.execute("VACUUM INTO CAST(? AS TEXT)", [to.as_os_str().as_encoded_bytes()])?;
-    Ok(dropped)
+    Ok(Differences { indexes_left_out: dropped, renamed })
 }
 
 /// An index that is half built is no sound table, and nothing that a client has stored.

@@ -141,6 +141,45 @@ fn both_layouts_give_the_same_answers_and_keep_the_same_rows() {
 }
 
 #[tokio::test]
+async fn an_exported_file_has_the_names_that_clients_know() {
+    let script = r#"CREATE TABLE "Invoice" ("Key" text PRIMARY KEY, gone int, "amountCents" int, "a ""b"" 'c" text, id int, "Id" int);
+        ALTER TABLE "Invoice" DROP gone; INSERT INTO "Invoice" VALUES ('k', 123, 'odd', 1, 2);
+        CREATE INDEX ON "Invoice" ("amountCents") WHERE "Key" <> '"Key 1"';
+        CREATE SCHEMA s; CREATE TABLE t ("N" int) PARTITION BY LIST ("N"); CREATE TABLE "Part" PARTITION OF t DEFAULT;
+        INSERT INTO t VALUES (7); ALTER TABLE t SET SCHEMA s; ALTER TABLE "Part" SET SCHEMA s;
+        CREATE TABLE t (a int); CREATE TABLE "T" (a int); CREATE TABLE sqlite_own (rowid int)"#;
+    let (database, mut all) = (Database::new(), crate::statements(script, 1).unwrap());
+    all.iter_mut().for_each(|it| it.naming = sql::Naming { sees_schemas: true, ..Default::default() });
+    let image = crate::attempt(&database.engine, &database.image, &all, &crate::options(true))
+        .unwrap()
+        .result
+        .unwrap();
+    let (mut pages, folder) = (Vec::new(), tempfile::tempdir().unwrap());
+    image.export(&mut pages).await.unwrap();
+    let [from, to] = ["pages", "portable"].map(|name| folder.path().join(name));
+    std::fs::write(&from, pages).unwrap();
+    let renamed = sql::file::make_portable(&from, &to).unwrap().renamed;
+    assert_eq!(Vec::from_iter(renamed.iter().map(|it| &it.0)), ["T", "sqlite_own", "Invoice.Id"]);
+    let sqlite = rusqlite::Connection::open(to).unwrap();
+    for (query, answer) in [
+        ("PRAGMA integrity_check", "ok"),
+        (
+            "SELECT group_concat(name) FROM pragma_table_info('Invoice')",
+            r#"Key,amountCents,a "b" 'c,id,Id 6"#,
+        ),
+        (r#"SELECT "amountCents" || "a ""b"" 'c" FROM "Invoice" WHERE "Key" = 'k'"#, "123odd"),
+        (
+            r#"SELECT name FROM sqlite_schema WHERE sql LIKE '%("amountCents"%"Key"%''"Key 1"''%' AND type = 'index'"#,
+            "index ",
+        ),
+        (r#"SELECT t."N" || p."N" FROM "s.t" t, "s.Part" p"#, "77"),
+        (&format!("SELECT name FROM pragma_table_info('{}')", renamed[1].1), "rowid"),
+    ] {
+        assert!(ask(&sqlite, query).starts_with(answer), "{query}");
+    }
+}
+
+#[tokio::test]
 async fn an_exported_file_does_not_show_the_layout() {
     let mut exported = Vec::new();
     for table in [WIDE, WIDENED] {
@@ -149,7 +188,7 @@ async fn an_exported_file_does_not_show_the_layout() {
         let folder = tempfile::tempdir().unwrap();
         let [from, to] = ["pages", "portable"].map(|name| folder.path().join(name));
         std::fs::write(&from, pages).unwrap();
-        assert_eq!(sql::file::make_portable(&from, &to), Ok(0));
+        assert_eq!(sql::file::make_portable(&from, &to), Ok(Default::default()));
         let sqlite = rusqlite::Connection::open(to).unwrap();
         let queries = [
             "PRAGMA integrity_check",
