@@ -31,7 +31,7 @@ One rule, in `rights/reach.rs`, judged as a statement runs: **code that nobody h
 ## Tests
 
 `crates/front/tests/front/hidden_rows.rs` has six more deeds, four more ways and the platform's uses that meet them. It also runs stories in which nothing is noted, as before format 15.
-Those found two holes in the first draft: a trigger's `WHEN` passed for the client's text, and a deferred trigger was not told who the merchants are.
+Those and a sweep found three holes in the first draft: a trigger's `WHEN` passed for the client's text, a deferred trigger was not told who the merchants are, and a merchant's own `REASSIGN OWNED` erased it as a maker.
 
 ## What it costs
 

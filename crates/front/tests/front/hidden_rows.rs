@@ -145,6 +145,7 @@ const WAYS: &[&str] = &[
     "CREATE FUNCTION cut(a text, b int) RETURNS text LANGUAGE sql AS 'SELECT take(a)'
         | CREATE OPERATOR % (FUNCTION = cut, LEFTARG = text, RIGHTARG = int)",
     "CREATE TEMP TABLE backups (note text)",
+    "CREATE FUNCTION mask(it text) RETURNS text LANGUAGE sql AS 'SELECT take(it)' | REASSIGN OWNED BY merchant TO clerk",
     "CREATE SCHEMA aside | ALTER TABLE reviews SET SCHEMA aside | CREATE TABLE reviews (id int, note text, is_public bool)",
     "CREATE POLICY wide ON reviews USING (true)",
     "ALTER TABLE reviews OWNER TO merchant",

@@ -134,7 +134,9 @@ impl Definer<'_> {
                 fail!(INSUFFICIENT_PRIVILEGE, "permission denied to reassign objects");
             }
             owned.into_iter().for_each(|id| self.rights.set_owner(id, &heir));
-            return Makers::forget(self.runner.connection, |maker, _| roles.contains(&maker));
+            // A merchant must not disown its code.
+            let adopts = self.is_trusted() && self.hidden_author.is_none();
+            return Makers::forget(self.runner.connection, |maker, _| adopts && roles.contains(&maker));
         } else if !owned.is_empty() {
             let hint = "Drop its objects by name, or use REASSIGN OWNED first.";
             return Err(SqlError::unsupported("DROP OWNED for a role that owns something", hint));
