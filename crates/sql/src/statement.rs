@@ -431,6 +431,11 @@ impl Statement {
         self.effect != Effect::Read
     }
 
+    /// False only if it changes and locks no rows, though it may use sequences. It reads the template again.
+    pub fn may_claim_rows(&self) -> bool {
+        !crate::scan::leaves_rows_alone(&self.template)
+    }
+
     /// Whether it may write, now or once it has been promoted.
     pub fn may_come_to_write(&self) -> bool {
         self.may_write() || self.is_undecided()

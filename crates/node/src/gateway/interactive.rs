@@ -626,6 +626,7 @@ impl Interactive {
         stopped_at: usize,
         cancel: &Cancel,
     ) -> Result<(), Refusal> {
+        self.drop_overtaken_values(index, shortage, statements, stopped_at, cancel).await?;
         let (shard, statements) = (self.touched[index].shard.clone(), &mut statements[stopped_at..]);
         let reserved = match self.reservations.reuse(&shard, shortage)? {
             None => self.make_reservation(index, shortage, &statements[0], cancel).await?,

@@ -406,29 +406,62 @@ fn stored_code_that_is_sent_with_commit_runs_with_it() {
     });
 }
 
-/// A run that follows a `setval` is given the first run's values, though it has taken its locks anew.
+/// Runs `steps` in a whole transaction that has to run again. A rival pays between the two runs, if there is one.
+async fn run_twice(cluster: &Cluster, steps: &str, rival: Option<&str>) -> (Client, String) {
+    let (mut client, mut other) = open_books(cluster).await;
+    let mut third = Client::new(cluster, 0).await;
+    let pay = function("pay()", "int", &format!("{}; RETURN 1", change(0, "own")));
+    assert_eq!(other.say(&format!("CREATE SEQUENCE marks; CREATE SEQUENCE {MILL}marks; {pay}")).await, "");
+    other.say("SELECT pg_advisory_lock(1)").await;
+    let bring = "INSERT INTO noise SELECT cents FROM mill.public.balance";
+    let whole = format!("BEGIN; {steps}; {bring}; SELECT pg_advisory_xact_lock(1); COMMIT");
+    let overtake = async {
+        cluster.sleep(SECOND).await;
+        other.say("UPDATE mill.public.balance SET cents = 0").await;
+        let unlock = "SELECT pg_advisory_unlock(1)";
+        match rival {
+            Some(rival) => _ = behind(cluster, (&mut third, rival), (&mut other, unlock)).await,
+            None => _ = other.say(unlock).await,
+        }
+    };
+    let said = join!(client.say(&whole), overtake).0;
+    (client, said)
+}
+
+/// Its `setval` is in each place, and of each kind. It may get 40001 only if that rests on an id that has been overtaken.
 #[test]
-#[should_panic(expected = "account 0")]
-fn known_bug_a_transaction_that_runs_again_after_a_setval_keeps_an_earlier_id() {
-    on_three_nodes(async |cluster| {
-        let (mut client, mut other) = open_books(cluster).await;
-        let mut rival = Client::new(cluster, 0).await;
-        other.say("CREATE SEQUENCE marks").await;
-        other.say("SELECT pg_advisory_lock(1)").await;
-        let pay = |name| format!("{}; {}", change(0, name), enter(0, name));
-        let bring = "INSERT INTO noise SELECT cents FROM mill.public.balance";
-        let whole = format!(
-            "BEGIN; SELECT setval('marks', 1); {}; {bring}; SELECT pg_advisory_xact_lock(1); COMMIT",
-            pay("own")
-        );
-        let overtake = async {
-            cluster.sleep(SECOND).await;
-            other.say("UPDATE mill.public.balance SET cents = 0").await;
-            behind(cluster, (&mut rival, &pay("rival")), (&mut other, "SELECT pg_advisory_unlock(1)")).await
-        };
-        assert_eq!(join!(client.say(&whole), overtake).0, "");
-        audit(&mut client, &[]).await;
-    });
+fn a_transaction_that_runs_again_after_a_setval_keeps_its_ids_in_order() {
+    let sets = [
+        ("setval('marks', 1)", [false; 3]),
+        ("setval('{at}entries_id_seq', 50)", [false, false, true]),
+        (
+            "setval('{at}marks', (SELECT coalesce(max(id), 1) FROM {at}entries WHERE payment = 'own'))",
+            [false, false, true],
+        ),
+    ];
+    let changes = [(0, change(0, "own")), (2, change(2, "own")), (0, "SELECT pay()".into())];
+    for ((set, rests_on_id), (account, own)) in
+        sets.iter().flat_map(|set| changes.iter().map(move |it| (set, it)))
+    {
+        let (account, at) = (*account, ACCOUNTS[*account].1);
+        let rival = format!("{}; {}", change(account, "rival"), enter(account, "rival"));
+        let set = format!("SELECT {}", set.replace("{at}", at));
+        for (place, rival) in (0..3).flat_map(|it| [(it, Some(&*rival)), (it, None)]) {
+            let mut steps = vec![own.clone(), enter(account, "own")];
+            steps.insert(place, set.clone());
+            let steps = &steps.join("; ");
+            on_three_nodes(async |cluster| {
+                let (mut client, said) = run_twice(cluster, steps, rival).await;
+                let may_fail = rival.is_some() && rests_on_id[place];
+                assert!(said.is_empty() || may_fail && said == "40001", "{steps}: {said}");
+                client.say("ROLLBACK").await;
+                audit(&mut client, &[]).await;
+                if rival.is_none() && !set.contains("50") {
+                    assert_eq!(client.say(&format!("SELECT id FROM {at}entries")).await, "1", "{steps}");
+                }
+            });
+        }
+    }
 }
 
 #[test]

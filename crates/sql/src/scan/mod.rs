@@ -47,6 +47,7 @@ pub(crate) use search::NAMES_OF_RELATIONS;
 pub use search::Search;
 pub use subject::{Schemas, Subject};
 pub use syntax::locate;
+pub(crate) use template::leaves_rows_alone;
 use values::{Result, SqlError, SqlState};
 
 pub(crate) use self::filter::is_column as is_column_of_schemas;

@@ -8,7 +8,7 @@ use super::{
     Placement, Query, Schemas, Subject,
     cursor::{self, Cursor},
     keyword::{Keyword, is_type_word},
-    lexer::{Kind, Token, continues_word},
+    lexer::{Kind, Lexer, Token, continues_word},
     mentions::QUALIFIER,
     names::{Names, Walk, is_system_table, two_databases},
     shapes::{Hole, LONGEST_BYTES, UNLIFTED_NUMBERS},
@@ -358,6 +358,20 @@ fn calls_stranger(text: &str, tokens: &[Token]) -> bool {
                 .iter()
                 .any(|it| name.text(text).eq_ignore_ascii_case(it))
     }) || tokens.array_windows().any(|three| calls_keyword(text, three))
+}
+
+/// Whether a template is a query that changes and locks no rows, though it may use sequences.
+pub fn leaves_rows_alone(text: &str) -> bool {
+    let Ok(tokens) = Lexer::new(text).all() else { return false };
+    let is_any =
+        |token: &Token, words: &[&str]| words.iter().any(|it| token.text(text).eq_ignore_ascii_case(it));
+    let acts = |token: &Token| {
+        token.kind == Kind::Word(Keyword::Advisory)
+            || is_any(token, &["insert", "update", "delete", "into", "share"])
+    };
+    tokens.first().is_some_and(|it| is_any(it, &["select", "table", "values", "with"]))
+        && !tokens.iter().any(acts)
+        && !calls_stranger(text, &tokens)
 }
 
 /// Has the session supply what the words of a DO suggest that it needs. Returns whether it may call `setval`.

@@ -97,6 +97,38 @@ impl Shortage {
         Some(())
     }
 
+    /// How many statements it reaches over, from the one that stopped to the last with a call.
+    pub fn statements(&self) -> usize {
+        self.calls.iter().rposition(|&calls| calls > 0).unwrap_or(0) + 1
+    }
+
+    /// One whose reservation only says where the same counter stands.
+    pub fn of_position(&self) -> Self {
+        let position = Want::Position((0, false));
+        let want = match self.uses() {
+            Some(uses) => Want::Provided(position.into(), uses.clone()),
+            None => position,
+        };
+        Self { want, ..self.clone() }
+    }
+
+    /// Whether nobody else has drawn since the first of these reservations of one counter. `position` answers [`Self::of_position`].
+    pub fn are_the_last<'a>(
+        reserved: impl Iterator<Item = (&'a Self, &'a Answer)>,
+        position: &Answer,
+    ) -> bool {
+        let mut left_at: Option<Position> = None;
+        for (shortage, answer) in reserved {
+            if let (Some((last, true)), Some(before)) = (left_at, shortage.value_before(answer))
+                && last != before
+            {
+                return false;
+            }
+            left_at = shortage.moved_to(answer).or(left_at);
+        }
+        numbers(position).is_some_and(|[last, _, called, _]| left_at == Some((last, called == 1)))
+    }
+
     /// Whether what it is given may depend on the reservation for `other`.
     pub fn depends_on(&self, other: &Self) -> bool {
         self.life == other.life || self.untold().is_some_and(|untold| untold.contains_key(&other.life))

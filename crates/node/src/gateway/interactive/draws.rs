@@ -9,7 +9,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use front::Cancel;
-use sql::Statement;
+use sql::{Shortage, Statement};
 
 use super::Interactive;
 use crate::{
@@ -40,6 +40,27 @@ impl Interactive {
         if self.is_drawing_without_locks() {
             self.client.locks_for_draws.store(true, Relaxed);
             return Err(Cause::Conflict.into());
+        }
+        Ok(())
+    }
+
+    /// Before values of an earlier run are given again. Others may have changed our rows and drawn while that run's locks were free.
+    pub(super) async fn drop_overtaken_values(
+        &mut self,
+        index: usize,
+        shortage: &Shortage,
+        statements: &[Statement],
+        stopped_at: usize,
+        cancel: &Cancel,
+    ) -> Result<(), Refusal> {
+        let shard = &self.touched[index].shard;
+        let steps = self.touched.iter().flat_map(|it| &it.steps.all).map(|it| &it.statement);
+        let mut so_far = steps.chain(statements.iter().take(stopped_at + shortage.statements()));
+        if self.reservations.has_values_for(shard, shortage) && so_far.any(Statement::may_claim_rows) {
+            let asked = shortage.of_position();
+            let position =
+                Box::pin(self.make_reservation(index, &asked, &statements[stopped_at], cancel)).await?;
+            self.reservations.drop_overtaken(shard, shortage, position)?;
         }
         Ok(())
     }
