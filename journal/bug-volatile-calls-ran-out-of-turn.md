@@ -49,7 +49,7 @@ Calls that we make ahead of PostgreSQL go into a *strand* of their own. Those th
 
 We first meant to give the whole plan one class, as before. Then one joined call of a function that only computes would have had every other call refused, so the class is each function's.
 
-PostgreSQL calls an output once more than there are rows, beside a bare set-returning function. We refuse a function that writes there, if the set is a built-in's. Beside one of your own it is still called once for each row.
+PostgreSQL calls an output once more than there are rows, beside a bare set-returning function. We refuse a function that writes there, whether the set is a built-in's or [one of your own](bug-a-call-beside-an-own-set-was-made-too-seldom.md).
 
 The watch on loops stays, as do those for `BEFORE` triggers (`stored/lead.rs`) and for the parts of a `WITH` that writes. They cover triggers, which no plan lists.
 

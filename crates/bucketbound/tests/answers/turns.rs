@@ -238,12 +238,32 @@ async fn known_bug_a_function_that_only_draws_is_refused_beside_a_set() {
     .await;
 }
 
+/// PostgreSQL works the other outputs out once more than the set has rows.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_call_beside_an_own_set_is_made_as_often_or_refused() -> Result<()> {
+    const TWICE: &str = "CREATE FUNCTION twice(n int) RETURNS SETOF int LANGUAGE plpgsql AS 'BEGIN RETURN NEXT n; RETURN NEXT -n; END'";
+    let forms = [
+        "SELECT {call}, twice(id) FROM src",
+        "SELECT twice(id), 1 + {call} FROM src ORDER BY -id LIMIT 3",
+        "SELECT twice(id), (SELECT {call}) FROM src WHERE id = 2",
+        "DO $$ DECLARE q record; BEGIN FOR q IN SELECT twice(id) id, {call} x FROM src LOOP INSERT INTO log VALUES (q.id); END LOOP; END $$",
+    ];
+    // An extra draw leaves only a gap.
+    let calls = CALLS.iter().enumerate().filter(|(_, it)| !it.0.contains("nextval"));
+    let case = |(at, call): (usize, &(&str, &str))| {
+        forms.map(|form| Case { sql: filled(form, call.0), may_be_refused: at > 1 })
+    };
+    compare(&[TABLES, CODE, TWICE], calls.flat_map(case).collect()).await
+}
+
+/// PostgreSQL expects more rows than it could hash, and so reads them only as far as it must.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "real '39'")]
-async fn known_bug_a_call_beside_an_own_set_is_made_less_often() {
+#[should_panic(expected = "real '1'")]
+async fn known_bug_a_large_list_for_in_makes_all_its_calls() {
     expect_the_same(&[
-        "CREATE FUNCTION twice(n int) RETURNS SETOF int LANGUAGE plpgsql AS 'BEGIN RETURN NEXT n; RETURN NEXT -n; END'",
-        "SELECT writes(id), twice(id) FROM src",
+        "INSERT INTO t VALUES (2, 0), (3, 0)",
+        "DELETE FROM t WHERE id + 0 = 3 OR id IN (SELECT id FROM (SELECT generate_series(id * 2, id * 2 + 1) id, x + abs(id) x \
+         FROM (SELECT id, x + y x FROM src r, writes(id) y) r) q)",
         "SELECT count(*) FROM log",
     ])
     .await;

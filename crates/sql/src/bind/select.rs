@@ -169,11 +169,10 @@ impl Binder<'_> {
         if self.kept_values > kept_values && !output_sites.is_empty() && self.is_read_as_table() {
             self.volatility = Volatility::Effectful;
         }
-        if self.scope().generators.is_some()
-            && outputs
-                .iter()
-                .any(|it| it.value.volatility.is_volatile() && it.value.sql.contains(names::STORED_VOLATILE))
-            && only_lists_sets(select.outputs)
+        if outputs
+            .iter()
+            .any(|it| it.value.volatility.is_volatile() && it.value.sql.contains(names::STORED_VOLATILE))
+            && (self.lists_own_set() || self.scope().generators.is_some() && only_lists_sets(select.outputs))
         {
             self.sites.doubt_number(output_sites.clone());
         }
