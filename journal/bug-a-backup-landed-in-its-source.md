@@ -14,6 +14,6 @@ Kind: bug. Area: history. Status: fixed.
 
 Another prefix under the same name and endpoint stays allowed, since nobody is misled. A prefix inside the source, or around it, is refused: deleting either place would take the other. The probe of the target used to come before the check that it holds no cluster, and so wrote into a wrong place. It now comes after.
 
-**Left.** If the target's keys may not read the source's prefix, we cannot look, and take the buckets to differ.
+**Left.** If the target's keys may not read the source's prefix, this check cannot look. [Others](bug-narrow-keys-hid-that-a-backup-was-in-its-source.md) then do.
 
 **Test.** `a_target_that_is_the_source_by_any_name_is_refused_before_anything_is_written`.

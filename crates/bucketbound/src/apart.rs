@@ -3,7 +3,7 @@
 //! A backup inside its source would be lost with it. Names prove nothing, since an alias, a proxy or an endpoint that
 //! ignores the bucket's name can each lead back there.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use bucket::{Bucket, Fault, spread};
@@ -13,6 +13,8 @@ use protocol::{LEASE_TERM, keys};
 use stores::S3Store;
 
 use crate::location::Location;
+
+const STRANGERS_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Another prefix of a bucket is allowed if it is called by the same name, since the operator then knows.
 pub async fn expect(host: &Host, from: &Bucket, source: &Location, target: &Location) -> Result<()> {
@@ -28,7 +30,10 @@ pub async fn expect(host: &Host, from: &Bucket, source: &Location, target: &Loca
         {
             Some(is_alias) => is_alias,
             None => {
-                shows_marker(host, target, &target_store, source_store.with_prefix_of(&target_store)).await?
+                // If it is the same bucket, the target's keys are likely to be good for their prefix under either name.
+                let views = [source_store, source.servers_with_keys_of(target)?.swap_remove(0)];
+                shows_marker(host, target, &target_store, views.map(|it| it.with_prefix_of(&target_store)))
+                    .await?
             }
         };
         ensure!(
@@ -53,17 +58,24 @@ async fn unless_refused<T>(host: &Host, bucket: &Bucket, work: impl Future<Outpu
     }
 }
 
-/// Whether `view`, which is the target's prefix in the source's bucket, shows an object that we store in the target.
-async fn shows_marker(host: &Host, target: &Location, store: &S3Store, view: S3Store) -> Result<bool> {
-    let [store, view] = [store.clone(), view].map(|it| Bucket::new(host.clone(), Arc::new(it)));
+/// Whether the target's prefix in the source's bucket shows an object that we store in the target. The `views` of that have the
+/// source's keys and the target's.
+async fn shows_marker(host: &Host, target: &Location, store: &S3Store, views: [S3Store; 2]) -> Result<bool> {
+    let open = |store| Bucket::new(host.clone(), Arc::new(store));
+    let (store, [view, crossed]) = (open(store.clone()), views.map(open));
     let name = format!("{:016x}", host.random());
     let marker = format!("{}/probe/{name}/apart", spread(&name));
     target.reach(host, &store, store.create(&marker, name.into())).await?;
-    let seen = unless_refused(host, &view, target.reach(host, &view, view.get(&marker))).await;
+    let mut seen = unless_refused(host, &view, target.reach(host, &view, view.get(&marker))).await;
+    if seen.is_none() {
+        // A server may answer a stranger's keys in any way.
+        let look = unless_refused(host, &crossed, crossed.get(&marker));
+        seen = host.timeout(STRANGERS_PATIENCE, look).await.flatten().map(Ok);
+    }
     store.delete(vec![marker]).await;
     if seen.is_none() {
         tracing::warn!(
-            "neither side's keys may read the other's prefix, so we cannot check that the target is another bucket"
+            "no keys that we have may read the target's prefix in the source's bucket, so we cannot check that those are two buckets"
         );
     }
     Ok(seen.transpose()?.flatten().is_some())

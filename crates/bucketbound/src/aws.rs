@@ -110,6 +110,14 @@ impl Variables {
         self.beneath(Self::of([(ENDPOINT[0], Some(endpoint.into()))]))
     }
 
+    /// With the keys that `other` has, even if those are the machine's own.
+    pub fn with_keys_of(mut self, mut other: Self) -> Self {
+        let is_identity = |name: &String| IDENTITY.iter().any(|start| name.starts_with(start));
+        self.0.retain(|name, _| !is_identity(name));
+        self.0.extend(other.0.extract_if(.., |name, _| is_identity(name)));
+        self
+    }
+
     pub fn elsewhere(mut self, to: Elsewhere) -> Result<Self> {
         let place = |it: &Self| [REGION, ENDPOINT].map(|starts| it.value(starts).cloned());
         let (home, encryption) = (place(&self), self.0.get(ENCRYPTION[0]).cloned());

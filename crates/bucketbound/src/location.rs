@@ -49,8 +49,7 @@ impl Location {
 
     /// For the other region, whose nodes may have to find this bucket.
     pub fn address(&self) -> anyhow::Result<Address> {
-        let [endpoint, region] =
-            Variables::from_environment()?.elsewhere(self.elsewhere.clone())?.whereabouts();
+        let [endpoint, region] = self.variables()?.whereabouts();
         Ok(Address { place: self.place().into(), endpoint, region })
     }
 
@@ -74,7 +73,19 @@ impl Location {
 
     /// There is one at least.
     pub fn servers(&self) -> anyhow::Result<Vec<S3Store>> {
-        let variables = Variables::from_environment()?.elsewhere(self.elsewhere.clone())?;
+        self.servers_with(self.variables()?)
+    }
+
+    /// The same, for one who has the keys of another place.
+    pub fn servers_with_keys_of(&self, other: &Self) -> anyhow::Result<Vec<S3Store>> {
+        self.servers_with(self.variables()?.with_keys_of(other.variables()?))
+    }
+
+    fn variables(&self) -> anyhow::Result<Variables> {
+        Variables::from_environment()?.elsewhere(self.elsewhere.clone())
+    }
+
+    fn servers_with(&self, variables: Variables) -> anyhow::Result<Vec<S3Store>> {
         let open = |variables: Variables| S3Store::with_variables(&self.bucket, variables.0);
         let servers = match &self.bucket_servers[..] {
             [] => open(variables).map(|store| vec![store]),

@@ -381,6 +381,53 @@ async fn a_target_whose_keys_are_for_its_prefix_alone_is_refused_only_in_the_sou
     Ok(())
 }
 
+/// Returns whether a backup to `bucket` under another name is refused. The target's keys are good for its prefix alone, and the
+/// source's for all but that. If they are `bound`, the target's are good only under its name.
+async fn is_refused_with_narrow_keys(bucket: &'static str, are_bound: bool) -> Result<bool> {
+    let dir = tempfile::tempdir()?;
+    let source = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let server = proxy::before(source.control()?.url().to_owned(), move |request| {
+        let uri = request.uri().to_string();
+        let is_targets = request.headers()["authorization"].to_str().unwrap().contains("Credential=vault/");
+        let is_allowed = match is_targets {
+            true => {
+                (uri.contains("nightly") || uri.contains("?delete")) && (uri.contains("/vault") || !are_bound)
+            }
+            false => !uri.contains("nightly"),
+        };
+        *request.uri_mut() = uri.replacen("/vault", bucket, 1).parse().unwrap();
+        (!is_allowed).then(|| proxy::error(403, "AccessDenied"))
+    })
+    .await;
+    let (mut backup, variables) = (tokio::process::Command::new(BINARY), source.variables("operator"));
+    backup.args(["backup", "--bucket", &source.location(), "--to", "s3://vault/nightly"]);
+    backup.args([
+        "--to-access-key-id",
+        "vault",
+        "--to-secret-access-key",
+        &variables["AWS_SECRET_ACCESS_KEY"],
+    ]);
+    let ended = backup.envs(&variables).env("AWS_ENDPOINT_URL", server).kill_on_drop(true).output().await?;
+    let is_refused = String::from_utf8_lossy(&ended.stderr).contains("the source's own bucket");
+    assert_ne!(ended.status.success(), is_refused, "{ended:?}");
+    Ok(is_refused)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_it_is_if_the_sources_keys_are_narrow_too() -> Result<()> {
+    assert!(is_refused_with_narrow_keys("/bucketbound", false).await?);
+    assert!(!is_refused_with_narrow_keys("/elsewhere", false).await?);
+    assert!(!is_refused_with_narrow_keys("/elsewhere", true).await?);
+    Ok(())
+}
+
+/// Every request that we may make is then answered just as if there were two buckets.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it has landed in its source")]
+async fn known_bug_narrow_keys_that_are_bound_to_an_alias_hide_it() {
+    assert!(is_refused_with_narrow_keys("/bucketbound", true).await.unwrap(), "it has landed in its source");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_target_that_is_the_source_by_any_name_is_refused_before_anything_is_written() -> Result<()> {
     let dir = tempfile::tempdir()?;
