@@ -20,7 +20,9 @@ A reader found the others fair or mended, but for these, which are still weaker 
 - The billing test no longer has a node of 1 GiB.
 - The stories with twenty nodes do not meet the default of 16 owners.
 
-And two have become weaker since. `chaos --standby --force` excuses availability from the promotion on, and no longer needs `ship` to do the fencing. `formats/rights.rs` checks only a listing after its changes, where it read rows as each role.
+`chaos --standby --force` had come to excuse availability from the promotion on, and no longer needed `ship` to do the fencing. With `--apart` it cuts the regions' link first, and then makes the earlier test's checks on the earlier seed: nothing is excused, and `ship` must fence. Both forms run.
+
+One has become weaker since. `formats/rights.rs` checks only a listing after its changes, where it read rows as each role.
 
 ## Not done
 

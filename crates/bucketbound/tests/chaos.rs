@@ -74,6 +74,11 @@ fn a_standby_that_is_promoted_by_force_holds_one_moment() {
 }
 
 #[test]
+fn a_primary_serves_on_until_its_shipper_meets_the_promotion() {
+    run(73, &["--standby", "--force", "--apart", "--together", "1", "--faults", "kill,short-pause"]);
+}
+
+#[test]
 fn nodes_sleep_and_clocks_lie() {
     chaos(2, &["--together", "0", "--faults", "short-pause,frozen-pause,clock-jump,clock-drift"]);
 }

@@ -92,6 +92,9 @@ pub struct Args {
     /// End with `promote --force` instead, and hold the standby to the primary's past
     #[arg(long, env = "BUCKETBOUND_FORCE", requires = "standby")]
     force: bool,
+    /// Cut the regions apart before that, so that the primary must serve on until `ship` is back and fences it
+    #[arg(long, env = "BUCKETBOUND_APART", requires = "force")]
+    apart: bool,
     /// Report recovery times, but fail only on the promises. For machines that are not quiet
     #[arg(long, env = "BUCKETBOUND_PROMISES_ONLY")]
     promises_only: bool,
@@ -163,7 +166,7 @@ async fn experiment(args: &Args) -> anyhow::Result<Report> {
     let options = Options { binary: std::env::current_exe()?, dir: dir.clone(), storage, nodes };
     let rig =
         Rig::start(options.clone(), shape(args.nodes.into(), args.databases, args.clients), seed).await?;
-    let regions = if args.standby { Some(Regions::seed(&rig, options).await?) } else { None };
+    let regions = if args.standby { Some(Regions::seed(&rig, options, args.apart).await?) } else { None };
     if !args.present_only {
         let retention = if args.standby { regions::LEAST_RETENTION } else { args.retention };
         let (readers, retention) = (args.clients.div_ceil(10), Some(retention));
@@ -195,6 +198,7 @@ async fn experiment(args: &Args) -> anyhow::Result<Report> {
 
     eprintln!("Killing every node, and reading everything back through fresh ones");
     let (history, crashes) = match regions {
+        Some(regions) if args.apart => regions.force_apart(&rig, &mut random).await?,
         Some(regions) if args.force => regions.force(&rig, &mut random).await?,
         Some(regions) => regions.fence(&rig, &mut random).await?,
         None => rig.finish().await?,

@@ -2,6 +2,7 @@
 //!
 //! It must then hold every database as the primary did at the promotion's moment. After a fence the clients move there, and their
 //! one history is read back there. After a forced promotion their history has more than the standby was sent, so the fence is undone.
+//! If the regions are apart, the primary is held to every promise throughout, and is fenced only afterwards.
 
 mod contents;
 
@@ -24,7 +25,7 @@ use self::contents::{Access, churn, expect_equal, insist, load};
 use super::{Rig, fault::seconds};
 use crate::{
     client::{Connection, Login},
-    cluster::{Cache, Node, Options, Standby, Storage},
+    cluster::{Cache, Cluster, Link, Node, Options, Standby, Storage},
     history::{History, Moment},
 };
 
@@ -47,14 +48,15 @@ pub struct Regions {
 
 impl Regions {
     /// Its place is in the same bucket, so it shares the faults that strike all of that.
-    pub async fn seed(rig: &Rig, options: Options) -> Result<Self> {
+    pub async fn seed(rig: &Rig, options: Options, may_be_cut: bool) -> Result<Self> {
         let (primary, seconds) = (&rig.cluster, LEAST_RETENTION.as_secs());
         insist(primary, "postgres", None, &format!("ALTER SYSTEM SET bucketbound.retention = '{seconds} s'"))
             .await?;
         let url = format!("{}-standby", primary.location());
         let storage = Storage::External { url, variables: primary.variables("standby") };
         let options = Options { dir: options.dir.join("standby"), storage, ..options };
-        let standby = Standby::seed(primary, options).await?;
+        let link = if may_be_cut { Some(Link::to(primary.control()?.url()).await?) } else { None };
+        let standby = Standby::seed_over(link, primary, options).await?;
         contents::begin(primary).await?;
         Ok(Self { standby, crashes: Mutex::default() })
     }
@@ -151,19 +153,19 @@ impl Regions {
         Ok((history, [crashes, self.crashes.into_inner()].concat()))
     }
 
-    /// The shipper is lost soon after one of the primary's nodes, and the others serve on until they are fenced. Returns likewise.
-    pub async fn force(self, rig: &Rig, random: &mut StdRng) -> Result<(History, Vec<String>)> {
-        let (primary, standby) = (&rig.cluster, &self.standby.cluster);
-        let (access, shipped) = (Access::of(primary).await?, self.until_all_is_shipped(rig).await?);
+    /// The shipper is lost soon after one of the primary's nodes. Returns when the promotion began, and its moment.
+    async fn promote_by_force(&self, rig: &Rig, random: &mut StdRng) -> Result<(Duration, Moment)> {
+        let shipped = self.until_all_is_shipped(rig).await?;
         let (victim, delay) = (random.random_range(rig.nodes()), seconds(random, 0.0, 4.0));
         let cut = async {
             rig.kill(victim).await;
             sleep(delay).await;
             self.standby.kill_shipper().await
         };
-        tokio::join!(cut, load(primary)).0?;
-        let (node, down_for) = (standby.node(random.random_range(rig.nodes())), seconds(random, 0.0, 4.0));
-        let promoted_from = rig.workload.now();
+        tokio::join!(cut, load(&rig.cluster)).0?;
+        self.standby.part_regions();
+        let node = self.standby.cluster.node(random.random_range(rig.nodes()));
+        let (down_for, began) = (seconds(random, 0.0, 4.0), rig.workload.now());
         let (promotion, ..) = tokio::try_join!(
             self.standby.promote_by_force(),
             self.replace(&node, down_for, Cache::Empty),
@@ -171,18 +173,41 @@ impl Regions {
         )?;
         let moment = promotion.moment()?;
         ensure!(moment >= shipped, "it is promoted as of {moment}, though {shipped} had been shipped");
-        sleep(FENCED_WITHIN).await;
-        for address in primary.sql_addresses() {
-            let write = async {
-                let mut connection = Connection::connect(&address.to_string(), &Login::default()).await?;
-                connection.query("UPDATE d0.accounts SET cents = cents + 1").await
-            };
-            ensure!(write.await.is_err(), "the old primary takes writes, though both buckets can be reached");
-        }
+        Ok((began, moment))
+    }
+
+    async fn expect_primary_as_of(&self, rig: &Rig, moment: Moment, access: Access) -> Result<()> {
+        let standby = &self.standby.cluster;
         insist(standby, "postgres", None, "CREATE TABLE IF NOT EXISTS promoted (n int)").await?;
         self.replace_all().await?;
-        expect_equal(primary, moment, standby, None).await?;
-        access.expect_at(standby).await?;
+        expect_equal(&rig.cluster, moment, standby, None).await?;
+        access.expect_at(standby).await
+    }
+
+    /// Nothing can fence the primary until a shipper is back, and none of its time is excused. Returns as [`Rig::finish`] does.
+    pub async fn force_apart(self, rig: &Rig, random: &mut StdRng) -> Result<(History, Vec<String>)> {
+        let access = Access::of(&rig.cluster).await?;
+        let (_, moment) = self.promote_by_force(rig, random).await?;
+        self.expect_primary_as_of(rig, moment, access).await?;
+        let (history, crashes) = rig.finish().await?;
+        self.standby.revive_shipper().await?;
+        tokio::try_join!(
+            async { timeout(PATIENCE, self.standby.shipper_ends()).await? },
+            rig.revive_all(Cache::Kept)
+        )?;
+        expect_no_writes(&rig.cluster, "`ship` has met the promotion").await?;
+        self.standby.cluster.stop().await;
+        Ok((history, [crashes, self.crashes.into_inner()].concat()))
+    }
+
+    /// The primary is fenced under load, with no shipper. Returns likewise.
+    pub async fn force(self, rig: &Rig, random: &mut StdRng) -> Result<(History, Vec<String>)> {
+        let (primary, standby) = (&rig.cluster, &self.standby.cluster);
+        let access = Access::of(primary).await?;
+        let (promoted_from, moment) = self.promote_by_force(rig, random).await?;
+        sleep(FENCED_WITHIN).await;
+        expect_no_writes(primary, "both buckets can be reached").await?;
+        self.expect_primary_as_of(rig, moment, access).await?;
 
         self.standby.revive_shipper().await?;
         timeout(PATIENCE, self.standby.shipper_ends()).await??;
@@ -215,4 +240,15 @@ impl Regions {
         let replaced = join_all(nodes.iter().map(|node| self.replace(node, Duration::ZERO, Cache::Empty)));
         replaced.await.into_iter().collect()
     }
+}
+
+async fn expect_no_writes(primary: &Cluster, though: &str) -> Result<()> {
+    for address in primary.sql_addresses() {
+        let write = async {
+            let mut connection = Connection::connect(&address.to_string(), &Login::default()).await?;
+            connection.query("UPDATE d0.accounts SET cents = cents + 1").await
+        };
+        ensure!(write.await.is_err(), "the old primary takes writes, though {though}");
+    }
+    Ok(())
 }

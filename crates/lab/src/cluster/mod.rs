@@ -3,6 +3,7 @@
 //! Its directory holds `bucket/` and `node-N/`, each with a `.log` beside it. A cluster started on
 //! the same directory serves the same data. Nothing here restarts a process unasked.
 
+mod link;
 mod manifest;
 mod metrics;
 mod port;
@@ -24,6 +25,7 @@ use std::{
 use anyhow::{Context, anyhow};
 use futures::future::{join_all, try_join_all};
 pub use host::Usage;
+pub use link::Link;
 pub use manifest::{BucketEntry, Manifest, NodeEntry};
 pub use metrics::Metrics;
 use parking_lot::Mutex;

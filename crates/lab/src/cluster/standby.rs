@@ -16,7 +16,7 @@ use tokio::{
     sync::Mutex,
 };
 
-use super::{Cluster, Family, Options};
+use super::{Cluster, Family, Link, Options};
 use crate::history::Moment;
 
 pub struct Standby {
@@ -57,6 +57,8 @@ struct Tools {
     standby: Place,
     log: PathBuf,
     family: Arc<Family>,
+    /// While there is one, `ship` reaches both buckets by it. It notes that in them, so all else that fences goes that way too.
+    link: parking_lot::Mutex<Option<Link>>,
 }
 
 impl Standby {
@@ -65,11 +67,23 @@ impl Standby {
 
     /// Returns once it has been seeded, and its nodes run.
     pub async fn seed(primary: &Cluster, options: Options) -> Result<Self> {
+        Self::seed_over(None, primary, options).await
+    }
+
+    /// The same, perhaps over a link to the one server of both buckets.
+    pub async fn seed_over(link: Option<Link>, primary: &Cluster, options: Options) -> Result<Self> {
         let binary = options.nodes.iter().find_map(|it| it.binary.clone()).unwrap_or(options.binary.clone());
         let place = |it: &Cluster| Place { location: it.location(), variables: it.variables(Self::CLIENT) };
         let seed = async |standby: &Cluster| {
             let (log, family) = (primary.dir().join("ship.log"), standby.family.clone());
-            let tools = Tools { binary, primary: place(primary), standby: place(standby), log, family };
+            let tools = Tools {
+                binary,
+                primary: place(primary),
+                standby: place(standby),
+                log,
+                family,
+                link: link.into(),
+            };
             let mut shipper = tools.ship()?;
             let mut said = BufReader::new(shipper.stdout.as_mut().context("it was piped")?).lines();
             let why = || fs::read_to_string(&tools.log).unwrap_or_default();
@@ -82,6 +96,11 @@ impl Standby {
 
     pub async fn kill_shipper(&self) -> Result<()> {
         Ok(self.shipper.lock().await.kill().await?)
+    }
+
+    /// Cuts the link for good. Of all that may fence the primary, only a new shipper then reaches both buckets.
+    pub fn part_regions(&self) {
+        self.tools.link.lock().take().inspect(|link| link.set_cut(true));
     }
 
     /// Starts one unless it is running, as a supervisor would.
@@ -143,7 +162,14 @@ impl Tools {
 
     fn ship(&self) -> Result<Child> {
         let log = File::options().create(true).append(true).open(&self.log)?;
-        let mut ship = self.between("ship", &self.primary, "--to", &self.standby);
+        let mut ship = match &*self.link.lock() {
+            None => self.between("ship", &self.primary, "--to", &self.standby),
+            Some(link) => {
+                let mut ship = self.command("ship", &self.primary);
+                ship.args(["--to", &self.standby.location]).env("AWS_ENDPOINT_URL", &link.endpoint);
+                ship
+            }
+        };
         Ok(ship.stdout(Stdio::piped()).stderr(log).spawn()?)
     }
 }
