@@ -17,7 +17,7 @@ Both buckets could be reached, and one key was paid on both clusters. It showed 
 `ship` stores one *pairing* in both buckets, with each one's place, endpoint and region. `promote --force` then fences the primary itself if that answers, and so does the first node in line of either cluster, which looks every 3 s with its own keys.
 Whoever has done it says so in the standby's bucket. Until then the command and `status` say `NOT FENCED`, and a metric is 1. Both buckets must have the same pairing, and it must name the node's own place, so a copy of a bucket stops nobody.
 
-A second test, also by a model, broke that twice. A copy under the same name on another server fenced the real primary. A fencer now stores a probe in its own bucket, and does nothing if the paired address answers without it. If that address does not answer, a copy still passes for the original.
+A second test, also by a model, broke that twice. A copy under the same name on another server fenced the real primary. A fencer now stores a probe in its own bucket, and does nothing if the paired address answers without it. If that address does not answer, [the windows tell](bug-a-copy-passed-for-its-standby.md).
 And a standby that had lost a window fenced the primary, though it could never serve. A claim now first reads what has yet to be applied, for up to 2 s.
 
 A shipper now lists the newest window every 2 s, beside whatever it is doing. That one rule covers the second and third rows. Reading the mark after each create would have covered only the third.

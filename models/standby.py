@@ -18,7 +18,8 @@ only then ships a last window. It may die anywhere, and another begins again, un
 A shipper that meets a final window does the same, unless the standby is a drill.
 
 `Succession` promotes two standbys, each with a fence or by force, while the primary's bucket comes and goes and shippers die. Only
-the one that has created the claim there may fence. Nodes do that too, and one that finds another's claim retires itself.
+the one that has created the *claim* there goes on. Nodes do that too, and one that finds another's claim retires itself. A claim is
+for good, so it comes only once its standby is promoted or the primary is fenced. Until then a *turn*, which runs out, holds others back.
 
 `Mending` has one database, of which any change may be unreadable on either side. A stand-in then takes its place, until its image
 has come again in two pieces. If it cannot even be opened, a note keeps it closed. A rival follower repeats any window.
@@ -41,6 +42,8 @@ class Case(NamedTuple):
     reads: int = 0
     fences: str | None = None  # Whom the standby was made to replace.
     standbys: int = 1
+    cuts: int = 0
+    is_copy: bool = False
     damages: int = 0
 
 
@@ -52,7 +55,9 @@ CASES = {
     "reads": Case(payments=2, reads=2),
     "fence": Case(fences="primary"),
     "drill": Case(fences="nobody"),
-    "two-standbys": Case(standbys=2),
+    "two-standbys": Case(standbys=2, cuts=1),
+    "two-in-reach": Case(standbys=2),
+    "copy": Case(standbys=2, cuts=1, is_copy=True),
     "damage": Case(payments=4, damages=2),
 }
 MISTAKES = {
@@ -75,6 +80,12 @@ MISTAKES = {
     "no-claim": ("two-standbys", "a promotion fences whoever else has"),
     "only-ship-fences": ("two-standbys", "nodes leave the old primary to a shipper"),
     "loser-goes-on": ("two-standbys", "a standby that was promoted by force goes on though another has the claim"),
+    "only-the-first-fences": ("two-standbys", "a first in line that is cut off asks no other node to look"),
+    "no-turn": ("two-in-reach", "a promotion does not wait for another that has begun"),
+    "a-turn-never-ends": ("two-in-reach", "a promotion waits for ever for one that was interrupted"),
+    "claim-before-promoting": ("two-in-reach", "a forced promotion creates the claim before the final window"),
+    "claim-by-pairing": ("copy", "the claim names what a standby and its copy share"),
+    "a-copy-fences": ("copy", "a bucket fences the primary though that has noted a later window"),
     "pass-over-damage": ("damage", "a change that cannot be applied is left out, and the database stays"),
     "stand-in-keeps-its-stamp": ("damage", "a stand-in does not take the stamps of the changes that it passes over"),
     "no-note": ("damage", "a database that could not be opened is served once it can be"),
@@ -357,55 +368,93 @@ class Fence:
 class Heir(NamedTuple):
     step: str = "follows"
     has_shipper: bool = True
+    is_behind: bool = False  # Of the window that the primary has noted for its pairing.
 
 
 class Regions(NamedTuple):
     heirs: tuple[Heir, ...]
+    cuts: int
+    turn: int | None = None
     claim: int | None = None
     is_fenced: bool = False
     is_reachable: bool = True
-    cuts: int = 1
+    is_first_cut_off: bool = False
+    has_lapsed: bool = False  # A turn has run out, though its holder went on.
 
 
 class Succession:
+    """Both standbys have one name. If the second is a copy of the first, they have one pairing too."""
+
+    WRITING = ("forced", "succeeded")
+
     def __init__(self, case: Case, mistake: str | None) -> None:
-        self.mistake, self.start = mistake, Regions((Heir(),) * case.standbys)
+        self.mistake, self.case, self.start = mistake, case, Regions((Heir(),) * case.standbys, case.cuts)
 
     def steps(self, state: Regions) -> Iterator[tuple[str, Regions]]:
         if not state.is_reachable:
             yield "the primary's bucket is back", state._replace(is_reachable=True)
+            yield "it is back for all but the first in line", state._replace(is_reachable=True, is_first_cut_off=True)
         elif state.cuts:
             yield "the primary's bucket is cut off", state._replace(is_reachable=False, cuts=state.cuts - 1)
+        if state.turn is not None and self.mistake != "a-turn-never-ends":
+            is_early = state.heirs[state.turn].step in ("has the turn", "forced")
+            yield "the turn runs out", state._replace(turn=None, has_lapsed=state.has_lapsed or is_early)
+        first, second = state.heirs
+        if self.case.is_copy and first.has_shipper and first.step == second.step == "follows" and not second.is_behind:
+            yield "the original is shipped to", state._replace(heirs=(first, second._replace(is_behind=True)))
         for index, heir in enumerate(state.heirs):
             for event, after, moved in self.act(state, index, heir):
                 heirs = (*state.heirs[:index], moved, *state.heirs[index + 1 :])
                 yield f"standby {index}: {event}", after._replace(heirs=heirs)
 
     def act(self, state: Regions, index: int, heir: Heir) -> Iterator[tuple[str, Regions, Heir]]:
-        wins = state.claim in (None, index) or self.mistake == "no-claim"
+        wins = state.claim in (None, index) or self.mistake in ("no-claim", "claim-by-pairing")
         claimed = state._replace(claim=index) if wins else state
+        has_turn = state.turn in (None, index) or self.case.is_copy or self.mistake == "no-turn"
+        may_fence = not heir.is_behind or self.mistake == "a-copy-fences"
         if heir.has_shipper:
             yield "its shipper dies", state, heir._replace(has_shipper=False)
-        if heir.step == "follows" and not state.is_reachable:
+        if heir.step in ("has the turn", "has fenced") and index == 0:
+            yield "its command is interrupted, and its region is lost", state, heir._replace(step="lost")
+        if heir.step == "follows" and not (state.is_reachable and may_fence) or heir.step == "has the turn":
             yield "is promoted by force", state, heir._replace(step="forced")
+        elif not state.is_reachable:
+            return
+        elif heir.step in ("follows", "has fenced") and not wins:
+            yield "finds another's claim", state, heir._replace(step="refused")
         elif heir.step == "follows":
-            yield "asks for the claim", claimed, heir._replace(step="claimed" if wins else "refused")
-        elif heir.step == "claimed":
-            yield "is promoted by force", state, heir._replace(step="forced")
-            if state.is_reachable:
-                yield "fences, and is promoted", state._replace(is_fenced=True), heir._replace(step="succeeded")
-        elif heir.step == "forced" and state.is_reachable and (heir.has_shipper or self.mistake != "only-ship-fences"):
-            if wins:
+            yield "fences the primary", state._replace(is_fenced=True), heir._replace(step="has fenced")
+            if has_turn:
+                after = claimed if self.mistake == "claim-before-promoting" else state
+                yield "takes the turn", after._replace(turn=index), heir._replace(step="has the turn")
+        elif heir.step == "has fenced" and has_turn:
+            yield "claims, and is promoted", claimed, heir._replace(step="succeeded")
+        elif heir.step == "forced" and may_fence and self.has_fencer(state, heir):
+            if wins and has_turn:
                 yield "claims and fences", claimed._replace(is_fenced=True), heir._replace(step="succeeded")
-            elif self.mistake != "loser-goes-on":
+            elif not wins and self.mistake != "loser-goes-on":
                 yield "finds another's claim, and retires", state, heir._replace(step="retired")
 
+    def has_fencer(self, state: Regions, heir: Heir) -> bool:
+        is_first_alone = self.mistake == "only-the-first-fences" and state.is_first_cut_off
+        return heir.has_shipper or not (is_first_alone or self.mistake == "only-ship-fences")
+
     def fault(self, state: Regions, is_last: bool) -> str | None:
-        steps = [it.step for it in state.heirs]
-        if steps.count("succeeded") > 1:
+        steps = [it.step for it in state.heirs if not it.is_behind]
+        writers = sum(it in self.WRITING for it in steps)
+        if [it.step for it in state.heirs].count("succeeded") > 1:
             return "the primary has two successors"
-        writers = steps.count("succeeded") + steps.count("forced") + (not state.is_fenced)
-        return f"{writers} clusters take writes for good" if is_last and writers != 1 else None
+        if any(it.is_behind and it.step == "succeeded" for it in state.heirs):
+            return "a copy that is behind has taken the primary's place"
+        if "refused" in steps and not any(it.step in self.WRITING for it in state.heirs):
+            return "a standby is refused, though none was promoted"
+        if writers > 1 and not (self.case.cuts or self.case.is_copy or state.has_lapsed):
+            return "two standbys take writes, though nothing was cut off or held up"
+        if is_last and any(it in ("follows", "has fenced") for it in steps):
+            return "a promotion never ends"
+        writers += not state.is_fenced
+        is_spent = steps == ["lost"]
+        return f"{writers} clusters take writes for good" if is_last and writers != 1 and not is_spent else None
 
 
 class Change(NamedTuple):

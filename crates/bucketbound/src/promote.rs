@@ -30,7 +30,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Until then some of the nodes still refuse clients.
 const ALL_HEAR_WITHIN: Duration = Duration::from_secs(3);
 /// How long a promotion by force waits for the primary's bucket, before and after it has promoted.
-const CLAIM_PATIENCE: Duration = Duration::from_secs(4);
+const FIND_PATIENCE: Duration = Duration::from_secs(4);
 const FENCE_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
@@ -89,7 +89,7 @@ pub async fn run(
             adoption::adopt(host, &location, bucket).await?;
         }
         let is_forced = force && fence.is_none();
-        let found = if is_forced { claim_primary(host, &location, bucket, elsewhere).await? } else { None };
+        let found = if is_forced { find_primary(host, &location, bucket, elsewhere).await? } else { None };
         anyhow::Ok((standing, fence, found, target.is_drill().await? == Some(false)))
     };
     let (standing, fence, found, has_primary) = check.await.with_context(|| format!("refusing {place}"))?;
@@ -153,8 +153,8 @@ pub async fn run(
     Ok(())
 }
 
-/// For a promotion by force. Returns the primary's bucket if that answers, once it names this standby as its successor.
-async fn claim_primary(
+/// For a promotion by force. Returns the primary's bucket if that answers, once no other standby is about to be promoted.
+async fn find_primary(
     host: &Host,
     location: &Location,
     bucket: &Bucket,
@@ -169,21 +169,29 @@ async fn claim_primary(
     if is_standby && target.is_drill().await? != Some(false) {
         return Ok(None);
     }
-    let claim = async {
+    let find = async {
         let source = node::knock(host, location.store_at(&pairing.primary, elsewhere).ok()?).await.ok()?;
-        Pairing::at_primary(&source, place).await.ok()?.filter(|it| it.id == pairing.id)?;
-        if node::is_a_copy(host, bucket, location.store_at(&pairing.standby, Elsewhere::default()).ok()?)
-            .await
-        {
+        let succession = Succession { host, source: &source, target, place };
+        let paired = location.store_at(&pairing.standby, Elsewhere::default()).ok()?;
+        if !succession.is_the_original().await? || node::is_a_copy(host, bucket, paired).await {
+            eprintln!(
+                "This is a copy of a standby's bucket, so it fences nobody. To fence {} all the same, run `promote --fence`.",
+                pairing.primary.place
+            );
             return None;
         }
-        let succession = Succession { host, source: &source, target, place };
-        match if is_standby { succession.claim().await } else { Ok(()) } {
+        match if is_standby { succession.expect_to_succeed().await } else { Ok(()) } {
             Err(beaten @ BackupError::Beaten(_)) => Some(Err(beaten)),
-            claimed => claimed.ok().map(|()| Ok(source)),
+            fit => fit.ok().map(|()| Ok(source)),
         }
     };
-    let found = host.timeout(CLAIM_PATIENCE, claim).await.flatten().transpose()?;
+    let mut found = host.timeout(FIND_PATIENCE, find).await.flatten().transpose()?;
+    if let Some(source) = found.as_ref().filter(|_| is_standby) {
+        match (Succession { host, source, target, place }).take_turn(FIND_PATIENCE).await {
+            Err(beaten @ BackupError::Beaten(_)) => return Err(beaten.into()),
+            taken => found = found.filter(|_| matches!(taken, Ok(true))),
+        }
+    }
     if let (None, Ok(Some(Verdict::Beaten(by)))) = (&found, Verdict::of(bucket).await) {
         return Err(BackupError::Beaten(by).into());
     }

@@ -68,8 +68,7 @@ impl Route {
         };
         let target = open.await.with_context(|| format!("refusing {to}"))?;
         if let Some((succession, purpose)) = standby {
-            let registered =
-                location.reach(host, from, succession.register(purpose, addresses.clone())).await;
+            let registered = location.reach(host, from, succession.register(purpose, addresses)).await;
             registered
                 .context("a standby needs the right to write its source's bucket, in order to fence it")?;
         }
@@ -115,7 +114,7 @@ async fn open_target(
         (is_reserved, _) => is_reserved.map(|_| false)?,
     };
     if let Some((succession, purpose)) = standby {
-        succession.expect(purpose).await?;
+        succession.expect(purpose, &location.address()?).await?;
     }
     if !is_seeded {
         location.probe(host, &bucket).await?;

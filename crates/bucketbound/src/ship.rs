@@ -56,7 +56,7 @@ pub async fn run(Args { drill, additional, route }: Args) -> anyhow::Result<()> 
     bar.finish_and_clear();
     drop(bar);
     // A rival may have seeded it for the other purpose.
-    succession.expect(purpose).await.with_context(|| format!("refusing {place}"))?;
+    succession.expect(purpose, &addresses[1]).await.with_context(|| format!("refusing {place}"))?;
     println!(
         "{place} is a standby, and is kept up to date until this is stopped. Run nodes on it, which apply what is shipped."
     );

@@ -247,6 +247,7 @@ impl Handler for Incarnation {
                 let members = self.members.clone();
                 self.host.duty(async move { members.refresh().await });
             }
+            Notice::LookAtOtherRegions => *self.shared.asked_to_look_at.lock() = Some(self.host.now()),
             Notice::Unsteady => self.peers.hear_of_hiccups(),
             Notice::RetentionChanged => {
                 let retention = self.shared.retention.clone();

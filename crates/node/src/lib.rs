@@ -123,6 +123,7 @@ impl Node {
             is_retired: false.into(),
             lacks_nothing: Default::default(),
             alarms: Default::default(),
+            asked_to_look_at: Default::default(),
             metrics,
             started_at,
             budget,

@@ -54,6 +54,8 @@ pub struct Shared {
     /// Set if we have found since the promotion that no database is [lacking](protocol::lacks).
     pub lacks_nothing: tokio::sync::OnceCell<bool>,
     pub alarms: Alarms,
+    /// When the first in line last asked our [warden](crate::shipping::warden) for help.
+    pub asked_to_look_at: parking_lot::Mutex<Option<Instant>>,
     pub metrics: Metrics,
     pub started_at: Instant,
     pub budget: Budget,

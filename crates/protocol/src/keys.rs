@@ -10,6 +10,8 @@
 //! cluster/retention/<number>            how much of the past is kept; newest first
 //! cluster/revocation/<generation>       the roles had lost some right by this generation; only the last is kept
 //! cluster/standbys/<place>              from format 14; the promotion of the standby there retires this cluster
+//! cluster/standbys/.<id>                from format 15, the same for one that has a pairing, with how far it has been shipped to
+//! cluster/successor-id                  from format 15, in a standby: what its primary knows it by as its successor; it has a copy
 //! cluster/primary, cluster/succession   from format 15, in a standby: where its primary is, and whether that has been fenced
 //! cluster/lacks/<shard>/<moment>-<kind>   from format 15, in a standby: it lacks that database's changes
 //! cluster/backup..., <hash>/backup/...   only in a bucket that backups have gone to
@@ -20,6 +22,7 @@
 //! nodes/upgrade-<format>                the bar: no build may run that cannot read this format
 //! nodes/retired-<moment>                a standby has taken over, so no node that joins may write; -sealed once no other can
 //! nodes/retired-for                     from format 15, the one standby that may do so; it has a copy, .copy
+//! nodes/retired-for.turn-<number>       from format 15, a standby is about to be promoted, so others wait a little
 //! cluster/groups                        every database is in a directory
 //! <group's first digits>/lease/<group>/<epoch>-<revision>.main   directories, newest first; each has a copy, !witness
 //! <hash>/db/..., <hash>/witness/...     the leases that each shard had in formats 9 to 11
@@ -172,7 +175,8 @@ pub(crate) fn parse_retired(key: &str) -> Option<(Timestamp, bool)> {
 
 /// It begins as the bars do, so that whoever deletes those to undo a fence deletes this too.
 pub const SUCCESSOR: &str = "nodes/retired-for";
-pub const SUCCESSOR_COPY: &str = "nodes/retired-for.copy";
+pub const TURNS: &str = "nodes/retired-for.turn-";
+pub const SUCCESSOR_ID: &str = "cluster/successor-id";
 pub const PRIMARY: &str = "cluster/primary";
 pub const SUCCESSION: &str = "cluster/succession";
 pub const LACKS: &str = "cluster/lacks/";
@@ -184,6 +188,23 @@ pub fn standby(place: &str) -> String {
 
 pub fn parse_standby(key: &str) -> Option<String> {
     unescape(key.strip_prefix(STANDBYS)?).filter(|place| standby(place) == key)
+}
+
+/// No escaped place begins with a dot.
+pub(crate) fn paired(id: u64) -> String {
+    format!("{STANDBYS}.{id:016x}")
+}
+
+pub(crate) fn parse_paired(key: &str) -> Option<u64> {
+    u64::from_str_radix(key.strip_prefix(STANDBYS)?.get(1..)?, 16).ok().filter(|&id| paired(id) == key)
+}
+
+pub(crate) fn turn(number: u32) -> String {
+    format!("{TURNS}{number:08x}")
+}
+
+pub(crate) fn parse_turn(key: &str) -> Option<u32> {
+    u32::from_str_radix(key.strip_prefix(TURNS)?, 16).ok().filter(|&it| turn(it) == key && it < u32::MAX)
 }
 
 pub(crate) fn time_mark(moment: Timestamp) -> String {

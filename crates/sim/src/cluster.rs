@@ -11,6 +11,7 @@ use lab::{
 use node::{Config, Node, NodeId, NodeStatus, Reach, Standing, Target};
 use pages::{CacheConfig, PageStore};
 use parking_lot::Mutex;
+use protocol::pairing::Address;
 use tokio::sync::{SetOnce, oneshot};
 
 use crate::{
@@ -18,7 +19,7 @@ use crate::{
     executor::Process,
     liveness::Harms,
     millis,
-    network::{ABROAD, CLIENTS, Wires},
+    network::{ABROAD, CLIENTS, CUT_OFF, Wires},
     speeds::Speeds,
 };
 
@@ -34,17 +35,18 @@ struct Started {
 struct OtherRegions {
     /// Our own.
     place: String,
-    others: BTreeMap<String, Arc<SimulatedBucket>>,
+    others: BTreeMap<Address, Arc<SimulatedBucket>>,
+    /// If there is one, all other nodes are cut off from them.
+    only_link: Option<usize>,
 }
 
 impl OtherRegions {
-    fn reach(&self, process: &Process) -> Reach {
-        let (Self { place, others }, process) = (self.clone(), process.clone());
+    fn reach(&self, node: usize, process: &Process) -> Reach {
+        let (Self { place, others, only_link }, process) = (self.clone(), process.clone());
+        let machine = if only_link.is_none_or(|it| it == node) { ABROAD } else { CUT_OFF };
         Reach {
             place,
-            open: Box::new(move |it| {
-                Ok(others.get(&it.place).ok_or("it is unknown")?.store(ABROAD, &process))
-            }),
+            open: Box::new(move |it| Ok(others.get(it).ok_or("it is unknown")?.store(machine, &process))),
         }
     }
 }
@@ -218,17 +220,25 @@ impl Cluster {
                     Target::new(&host, &bucket).prepare_to_serve().await.expect("it has been seeded")
                         == Standing::Standby;
             }
-            let node = Node::start_with(host, bucket, network, pages, config).await;
-            regions.lock().iter().for_each(|regions| node.watch_other_regions(regions.reach(&process)));
-            let _ = joined.set(node);
+            let started = Node::start_with(host, bucket, network, pages, config).await;
+            regions.lock().iter().for_each(|it| started.watch_other_regions(it.reach(node, &process)));
+            let _ = joined.set(started);
         });
     }
 
-    /// From now on its nodes look at other buckets too, by their places. They do so as the machine [`ABROAD`].
-    pub(crate) fn watch_other_regions(&self, place: &str, others: BTreeMap<String, Arc<SimulatedBucket>>) {
-        let regions = OtherRegions { place: place.into(), others };
-        for Started { process, node } in self.machines().filter_map(|node| self.started(node)) {
-            node.get().inspect(|node| node.watch_other_regions(regions.reach(&process)));
+    /// From now on its nodes look at other buckets too, by their addresses. They do so as the machine [`ABROAD`].
+    pub(crate) fn watch_other_regions(
+        &self,
+        place: &str,
+        others: BTreeMap<Address, Arc<SimulatedBucket>>,
+        only_link: Option<usize>,
+    ) {
+        others.values().for_each(|it| it.set_reachable(CUT_OFF, false));
+        let regions = OtherRegions { place: place.into(), others, only_link };
+        for (machine, Started { process, node }) in
+            self.machines().filter_map(|it| Some((it, self.started(it)?)))
+        {
+            node.get().inspect(|node| node.watch_other_regions(regions.reach(machine, &process)));
         }
         *self.regions.lock() = Some(regions);
     }

@@ -32,6 +32,8 @@ use crate::{
 pub const CLIENTS: usize = usize::MAX;
 /// What a bucket knows another cluster's nodes as. Tools have the numbers above.
 pub const ABROAD: usize = CLIENTS - 8;
+/// The same, for a node that has no link there.
+pub const CUT_OFF: usize = ABROAD + 1;
 
 /// One direction of a connection.
 #[derive(Default)]

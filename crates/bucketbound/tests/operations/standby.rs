@@ -2,23 +2,18 @@
 
 use std::{
     path::Path,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicI64, Ordering::SeqCst},
-    },
+    sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst},
 };
 
 use anyhow::Result;
 use futures::future::try_join_all;
 use lab::{
     client::{Connection, Login},
-    cluster::{Cluster, NodeOptions, Options, Storage},
+    cluster::{Cluster, Link, NodeOptions, Options, Storage},
 };
+use protocol::pairing::Standbys;
 use serde_json::Value;
-use tokio::{
-    io::copy_bidirectional,
-    net::{TcpListener, TcpStream},
-};
+use tokio::net::TcpStream;
 
 use crate::{common::command::Run, copies::notes, support::*};
 
@@ -295,44 +290,18 @@ async fn a_drill_leaves_the_primary_alone_and_a_fence_moves_it_there_and_back() 
 }
 
 /// The way between the regions. A shipper that uses it notes it as the endpoint of both buckets, so all others use it too.
-struct Link {
-    endpoint: String,
-    is_cut: Arc<AtomicBool>,
+async fn link_to(cluster: &Cluster) -> Result<Link> {
+    Link::to(&cluster.variables("shipper")["AWS_ENDPOINT_URL"]).await
 }
 
-impl Link {
-    async fn to(cluster: &Cluster) -> Result<Self> {
-        let server = cluster.variables("shipper")["AWS_ENDPOINT_URL"].replace("http://", "");
-        let (listener, is_cut) = (TcpListener::bind("127.0.0.1:0").await?, Arc::<AtomicBool>::default());
-        let link = Self { endpoint: format!("http://{}", listener.local_addr()?), is_cut: is_cut.clone() };
-        tokio::spawn(async move {
-            while let Ok((mut near, _)) = listener.accept().await {
-                let (server, is_cut) = (server.clone(), is_cut.clone());
-                tokio::spawn(async move {
-                    let carry =
-                        async { copy_bidirectional(&mut near, &mut TcpStream::connect(server).await?).await };
-                    let cut = async {
-                        while !is_cut.load(SeqCst) {
-                            tokio::time::sleep(SECOND / 100).await;
-                        }
-                    };
-                    tokio::select! { biased; () = cut => {}, _ = carry => {} }
-                });
-            }
-        });
-        Ok(link)
-    }
-
-    /// Seeds a standby, whose shipper then dies.
-    async fn seed(&self, primary: &Cluster, standby: &Cluster) -> Result<()> {
-        let mut ship = tokio::process::Command::new(BINARY);
-        ship.args(["ship", "--additional", "--bucket", &primary.location(), "--to", &standby.location()]);
-        let shipper =
-            Run::start(ship.envs(primary.variables("shipper")).env("AWS_ENDPOINT_URL", &self.endpoint));
-        until(standby, "shipped", &mut connect(primary, 0).await?).await?;
-        shipper.kill().await;
-        Ok(())
-    }
+/// Seeds a standby, whose shipper then dies.
+async fn seed_over(link: &Link, primary: &Cluster, standby: &Cluster) -> Result<()> {
+    let mut ship = tokio::process::Command::new(BINARY);
+    ship.args(["ship", "--additional", "--bucket", &primary.location(), "--to", &standby.location()]);
+    let shipper = Run::start(ship.envs(primary.variables("shipper")).env("AWS_ENDPOINT_URL", &link.endpoint));
+    until(standby, "shipped", &mut connect(primary, 0).await?).await?;
+    shipper.kill().await;
+    Ok(())
 }
 
 /// It cannot tell a standby that has been promoted from one that is dead, and must not wait for that.
@@ -343,9 +312,9 @@ async fn known_bug_a_primary_that_is_cut_off_takes_writes_beside_its_successor()
         let (dir, standby_dir) = (tempfile::tempdir()?, tempfile::tempdir()?);
         let primary = Cluster::start(without_latency(dir.path(), 1)).await?;
         let (standby, link) =
-            (beside(&primary, STANDBY, standby_dir.path()).await?, Link::to(&primary).await?);
-        link.seed(&primary, &standby).await?;
-        link.is_cut.store(true, SeqCst);
+            (beside(&primary, STANDBY, standby_dir.path()).await?, link_to(&primary).await?);
+        seed_over(&link, &primary, &standby).await?;
+        link.set_cut(true);
         standby.add_node(NodeOptions::default()).await?;
         printed(&standby, &["promote", "--force"]).await?;
         insist(&mut connect(&standby, 0).await?, "CREATE DATABASE shop").await?;
@@ -366,14 +335,14 @@ async fn a_forced_promotion_fences_the_primary_without_a_shipper_and_no_other_st
     let primary = Cluster::start(without_latency(dirs[0].path(), 1)).await?;
     let (standby, other) =
         (beside(&primary, STANDBY, dirs[1].path()).await?, beside(&primary, OTHER, dirs[2].path()).await?);
-    let link = Link::to(&primary).await?;
-    futures::try_join!(link.seed(&primary, &standby), link.seed(&primary, &other))?;
-    link.is_cut.store(true, SeqCst);
+    let link = link_to(&primary).await?;
+    futures::try_join!(seed_over(&link, &primary, &standby), seed_over(&link, &primary, &other))?;
+    link.set_cut(true);
     standby.add_node(NodeOptions::default()).await?;
     assert!(printed(&standby, &["promote", "--force"]).await?.contains("NOT FENCED"));
     assert!(printed(&standby, &["status"]).await?.contains("NOT FENCED"));
 
-    link.is_cut.store(false, SeqCst);
+    link.set_cut(false);
     let is_fenced = async || Ok(!printed(&standby, &["status"]).await?.contains("NOT FENCED"));
     eventually("a node fences the old primary", is_fenced).await?;
     primary.node(0).kill().await;
@@ -385,31 +354,58 @@ async fn a_forced_promotion_fences_the_primary_without_a_shipper_and_no_other_st
         assert!(said.contains("one successor") && said.contains(STANDBY), "{said}");
     }
     assert!(complaint(&primary, &["ship", "--to", OTHER]).await?.contains("one successor"));
+    bucket_of(&primary)?.delete(vec!["nodes/retired-for.copy".into()]).await;
+    assert!(complaint(&other, &["promote", "--force"]).await?.contains("one successor"));
     let status = printed(&other, &["status"]).await?;
     assert!(status.contains("of no more use") && !status.contains("It has been promoted"), "{status}");
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_copy_of_a_standby_on_another_server_fences_nobody() -> Result<()> {
-    let dirs = [(); 4].map(|()| tempfile::tempdir().expect("there is a temporary folder"));
-    let (primary, server) = futures::try_join!(
+/// Returns whether a copy of a standby's bucket on another server fences the primary. The real standby's may be out of its reach.
+async fn does_a_copy_fence(is_real_one_in_reach: bool, is_shipped_on: bool) -> Result<bool> {
+    let dirs = [(); 5].map(|()| tempfile::tempdir().expect("there is a temporary folder"));
+    let (primary, west, server) = futures::try_join!(
         Cluster::start(without_latency(dirs[0].path(), 1)),
+        Cluster::start(without_latency(dirs[4].path(), 0)),
         Cluster::start(without_latency(dirs[1].path(), 0))
     )?;
     let (standby, copy) =
-        (beside(&primary, STANDBY, dirs[2].path()).await?, beside(&server, STANDBY, dirs[3].path()).await?);
-    let (shipper, from, to) = (ship(&primary), bucket_of(&standby)?, bucket_of(&copy)?);
-    until(&standby, "shipped", &mut connect(&primary, 0).await?).await?;
+        (beside(&west, STANDBY, dirs[2].path()).await?, beside(&server, STANDBY, dirs[3].path()).await?);
+    let (link, from, to) = (link_to(&west).await?, bucket_of(&standby)?, bucket_of(&copy)?);
+    let flags = ["--to", STANDBY, "--to-endpoint", &link.endpoint];
+    let (shipper, sql) = (ship_with(&primary, &flags), &mut connect(&primary, 0).await?);
+    until(&standby, "shipped", sql).await?;
     shipper.kill().await;
     for object in from.list("", None).await {
         to.put(&object.key, from.get(&object.key).await.unwrap_or_default()).await;
     }
+    if is_shipped_on {
+        let (shipper, bucket) = (ship_with(&primary, &flags), bucket_of(&primary)?);
+        let copied = to.list("cluster/standby/window/", None).await.len() as u64;
+        let is_noted =
+            async || Ok(Standbys::of(&bucket).await.paired.iter().any(|it| it.window > copied + 3));
+        eventually("the primary notes later windows", is_noted).await?;
+        shipper.kill().await;
+    }
+    link.set_cut(!is_real_one_in_reach);
     copy.add_node(NodeOptions::default()).await?;
     printed(&copy, &["promote", "--force"]).await?;
     tokio::time::sleep(5 * SECOND).await;
-    assert!(bucket_of(&primary)?.list("nodes/retired-", None).await.is_empty());
+    Ok(!bucket_of(&primary)?.list("nodes/retired-", None).await.is_empty())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_of_a_standby_on_another_server_fences_nobody() -> Result<()> {
+    assert!(!does_a_copy_fence(true, false).await?);
+    assert!(!does_a_copy_fence(false, true).await?);
     Ok(())
+}
+
+/// It holds all that the real one does, and nothing that it can reach shows which of the two it is.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a copy has fenced the primary")]
+async fn known_bug_a_copy_that_lacks_nothing_passes_for_a_standby_that_is_out_of_reach() {
+    assert!(!does_a_copy_fence(false, false).await.unwrap(), "a copy has fenced the primary");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -478,6 +478,8 @@ pub enum Notice {
     Leased(Box<protocol::Directory>),
     /// As `Workload`, with its `reuse`. From format 15.
     WorkloadAndReuse(IncarnationId, Arc<Report>, Option<u16>),
+    /// The first in line cannot reach a standby's bucket, or its primary's. From format 15.
+    LookAtOtherRegions,
 }
 
 /// Whether a shard holds a database. If two of these are equal, it did not change between them.

@@ -39,8 +39,12 @@ impl Handover<'_> {
                     self.read_back.note_damage(target, &windows).await?;
                     let hopeless = &mut BTreeSet::new();
                     let shipped = self.until_whole(&windows, hopeless).await?;
-                    succession.retire(shipped).await?;
-                    let _ = last.set(self.until_whole(&windows, hopeless).await?);
+                    succession.expect_to_succeed().await?;
+                    succession.retire(shipped).await;
+                    let whole = self.until_whole(&windows, hopeless).await?;
+                    // Had we been cut short before, another standby could still take over with no loss.
+                    succession.claim().await?;
+                    let _ = last.set(whole);
                     Ok(())
                 };
                 tokio::select! {
@@ -51,7 +55,10 @@ impl Handover<'_> {
                 windows.close(last.get().copied()).await?.through
             }
         };
-        succession.fence(moment).await?;
+        match last.get() {
+            Some(_) => succession.note_fenced().await,
+            None => succession.fence(moment).await?,
+        }
         Ok((moment, last.get().is_some_and(|&last| moment >= last)))
     }
 

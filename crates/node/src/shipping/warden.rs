@@ -3,6 +3,8 @@
 //! The first in line of each looks at the other's bucket every few seconds, with its own keys. Nothing waits for that, and a bucket
 //! that is out or refuses costs one request each time. It acts only if both buckets hold the same [`Pairing`], and that names its
 //! own bucket, so a copy of either bucket stops nobody.
+//!
+//! While the first in line cannot get that done, it asks every other node to look too, since their links or keys may be better.
 
 use std::{
     collections::BTreeMap,
@@ -15,15 +17,17 @@ use futures::future::{OptionFuture, join, join_all};
 use host::Host;
 use parking_lot::Mutex;
 use protocol::{
+    Timestamp,
     lacks::{self, Lack},
-    pairing::{self, Address, Pairing, Verdict},
+    pairing::{Address, Noted, Pairing, Standbys, Verdict},
+    retirement,
 };
 
 use super::succession::Succession;
 use crate::{
     admin::backup::{BackupError, Target},
     incarnation::Incarnations,
-    rpc::shipping::has_format_15,
+    rpc::{message::Notice, shipping::has_format_15},
     shared::Shared,
 };
 
@@ -33,6 +37,10 @@ const KNOCK_PATIENCE: Duration = Duration::from_secs(3);
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 /// For one try, which the next takes up again.
 const PATIENCE: Duration = Duration::from_secs(20);
+/// For how long a node looks once it has been asked to. Those who go on failing ask more often than this.
+const HELP_FOR: Duration = Duration::from_secs(10);
+/// For each node, so that few of them seal the same logs at once.
+const STAGGER: Duration = Duration::from_millis(100);
 
 type Open = dyn Fn(&Address) -> Result<Arc<dyn Store>, String> + Send + Sync;
 
@@ -86,10 +94,11 @@ impl Warden {
         let (host, alarms) = (&self.shared.host, &self.shared.alarms);
         let as_standby = async {
             loop {
-                if !self.is_on_duty() {
+                if !self.is_first_in_line() {
                     alarms.lacking_databases.store(0, SeqCst);
                     alarms.has_unfenced_primary.store(false, SeqCst);
-                } else if self.try_to(self.look_at_primary()).await {
+                }
+                if self.is_on_duty() && self.try_to(self.look_at_primary()).await {
                     break;
                 }
                 host.sleep(LOOK_EVERY).await;
@@ -107,22 +116,55 @@ impl Warden {
         );
     }
 
-    fn is_on_duty(&self) -> bool {
+    fn is_first_in_line(&self) -> bool {
         let node = self.node.current();
-        has_format_15() && node.members.roster().first_in_line(|_| true) == Some(node.me)
+        node.members.roster().first_in_line(|_| true) == Some(node.me)
+    }
+
+    fn is_on_duty(&self) -> bool {
+        let asked_at = *self.shared.asked_to_look_at.lock();
+        let is_asked = asked_at.is_some_and(|it| self.shared.host.now() - it < HELP_FOR);
+        has_format_15() && (self.is_first_in_line() || is_asked)
+    }
+
+    fn ask_for_help(&self) {
+        if self.is_first_in_line() {
+            self.node.current().peers.tell_all(&Notice::LookAtOtherRegions);
+        }
     }
 
     /// Returns whether nothing is left to do.
     async fn try_to(&self, look: impl Future<Output = Result<bool, BackupError>>) -> bool {
-        let looked = self.shared.host.timeout(PATIENCE, Box::pin(look)).await.unwrap_or(Ok(false));
+        let host = &self.shared.host;
+        let ask_while_slow = async {
+            loop {
+                host.sleep(LOOK_EVERY).await;
+                self.ask_for_help();
+            }
+        };
+        let looked = tokio::select! {
+            biased;
+            looked = host.timeout(PATIENCE, Box::pin(look)) => looked.unwrap_or(Ok(false)),
+            never = ask_while_slow => never,
+        };
         looked
             .inspect_err(|error| tracing::error!(%error, "cannot settle which cluster is the primary"))
             .unwrap_or(false)
     }
 
+    /// As [`Succession::conclude`]. Another's bar has stopped the source's nodes already, so there is no hurry then.
+    async fn conclude(&self, succession: Succession<'_>, moment: Timestamp) -> Result<bool, BackupError> {
+        if !self.is_first_in_line() && retirement::progress(succession.source).await == Some(false) {
+            let (host, nodes) = (&self.shared.host, self.node.current().members.roster().live.len());
+            host.sleep(STAGGER * (host.random() % nodes.max(1) as u64) as u32).await;
+        }
+        succession.conclude(moment).await
+    }
+
     async fn open(&self, address: &Address) -> Option<Bucket> {
         let known = self.stores.lock().get(address).map(|(store, _)| store.clone());
-        let store = known.map_or_else(|| (self.reach.open)(address), Ok).ok()?;
+        let store = known.map_or_else(|| (self.reach.open)(address), Ok);
+        let store = store.inspect_err(|_| self.ask_for_help()).ok()?;
         let bucket = knock(&self.shared.host, store.clone()).await;
         let before = self.stores.lock().insert(address.clone(), (store, bucket.is_err()));
         if let Err(why) = &bucket
@@ -134,7 +176,7 @@ impl Warden {
                 "this node cannot reach the other region, so it could not fence a primary"
             );
         }
-        bucket.ok()
+        bucket.inspect_err(|_| self.ask_for_help()).ok()
     }
 
     async fn is_a_copy_of(&self, paired: &Address) -> bool {
@@ -145,8 +187,10 @@ impl Warden {
     async fn look_at_primary(&self) -> Result<bool, BackupError> {
         let Shared { host, bucket, alarms, .. } = &*self.shared;
         let is_promoted = !self.shared.is_standby();
-        let lacking = if is_promoted { 0 } else { lacks::names(&Lack::all(bucket).await).len() };
-        alarms.lacking_databases.store(lacking, SeqCst);
+        if self.is_first_in_line() {
+            let lacking = if is_promoted { 0 } else { lacks::names(&Lack::all(bucket).await).len() };
+            alarms.lacking_databases.store(lacking, SeqCst);
+        }
         let pairing = Pairing::of_standby(bucket).await?.filter(|it| it.standby.place == self.reach.place);
         let (Some(pairing), target) = (pairing, &Target::new(host, bucket)) else { return Ok(is_promoted) };
         let place = &*pairing.standby.place;
@@ -159,15 +203,15 @@ impl Warden {
             if is_settled {
                 return Ok(true);
             }
-            alarms.has_unfenced_primary.store(true, SeqCst);
+            alarms.has_unfenced_primary.store(self.is_first_in_line(), SeqCst);
         }
         let Some(source) = &self.open(&pairing.primary).await else { return Ok(false) };
-        if Pairing::at_primary(source, place).await?.is_none_or(|it| it.id != pairing.id) {
+        if Noted::of(source, pairing.id).await?.is_none() {
             return Ok(false);
         }
         let succession = Succession { host, source, target, place };
         if is_promoted && let Some(moment) = target.promoted_as_of().await? {
-            return Ok(self.is_a_copy_of(&pairing.standby).await || succession.conclude(moment).await?);
+            return Ok(self.is_a_copy_of(&pairing.standby).await || self.conclude(succession, moment).await?);
         }
         match succession.heed_successor().await {
             Ok(()) | Err(BackupError::Beaten(_)) => Ok(false),
@@ -177,15 +221,13 @@ impl Warden {
 
     /// Returns whether one has taken our place.
     async fn look_at_standbys(&self) -> bool {
-        let places = pairing::standbys(&self.shared.bucket).await;
-        join_all(places.iter().map(|place| self.try_to(self.look_at_standby(place)))).await.contains(&true)
+        let standbys = Standbys::of(&self.shared.bucket).await.paired;
+        let ours = standbys.iter().map(|it| &it.pairing).filter(|it| it.primary.place == self.reach.place);
+        join_all(ours.map(|it| self.try_to(self.look_at_standby(it)))).await.contains(&true)
     }
 
-    async fn look_at_standby(&self, place: &str) -> Result<bool, BackupError> {
-        let Shared { host, bucket: source, .. } = &*self.shared;
-        let pairing =
-            Pairing::at_primary(source, place).await?.filter(|it| it.primary.place == self.reach.place);
-        let Some(pairing) = pairing else { return Ok(false) };
+    async fn look_at_standby(&self, pairing: &Pairing) -> Result<bool, BackupError> {
+        let (Shared { host, bucket: source, .. }, place) = (&*self.shared, &*pairing.standby.place);
         let Some(bucket) = &self.open(&pairing.standby).await else { return Ok(false) };
         let target = &Target::new(host, bucket);
         // Its own nodes say so if it is damaged.
@@ -196,7 +238,7 @@ impl Warden {
         if self.is_a_copy_of(&pairing.primary).await {
             return Ok(true);
         }
-        match (Succession { host, source, target, place }).conclude(moment).await {
+        match self.conclude(Succession { host, source, target, place }, moment).await {
             Err(BackupError::Beaten(_)) => Ok(false),
             concluded => concluded,
         }

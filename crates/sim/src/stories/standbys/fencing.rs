@@ -8,7 +8,7 @@ use lab::{
     history::{Action, Hindsight, Outcome, Transaction},
 };
 use node::{BackupError, Handover, Purpose, ReadBack, Succession};
-use protocol::{Timestamp, keys, retirement};
+use protocol::{Timestamp, keys, pairing::Address, retirement};
 use stores::Latency;
 
 use super::{PATIENCE, Regions, SLEEPER, Tool, churn, file_of, wrong};
@@ -287,14 +287,19 @@ pub async fn a_drill_is_promoted_beside_the_standby(cluster: &Cluster) -> Step {
     // Its bucket has the standby's name, at another endpoint.
     let drill = Regions::seed(cluster, trio).await?;
     let (tool, source) = (&drill.operator, &drill.operator.bucket(cluster));
-    let expect = async |regions: &Regions<'_>, place, purpose| {
-        let target = &tool.target(&regions.standby);
-        Succession { host: &tool.host, source, target, place }.expect(purpose).await
+    let expect = async |there: &Cluster, place: &str, purpose| {
+        let (target, address) = (&tool.target(there), Address { place: place.into(), ..Address::default() });
+        Succession { host: &tool.host, source, target, place }.expect(purpose, &address).await
     };
     let refusals = (
-        expect(&drill, "s3://west/drill", Purpose::Additional).await,
-        expect(&standby, super::PLACE, Purpose::Drill).await,
-        expect(&standby, "s3://west/copy", Purpose::Standby).await,
+        expect(&drill.standby, "s3://west/drill", Purpose::Additional).await,
+        expect(&standby.standby, super::PLACE, Purpose::Drill).await,
+        expect(
+            &Cluster::new(&cluster.executor, standby.standby.setup.clone()),
+            "s3://west/copy",
+            Purpose::Standby,
+        )
+        .await,
         tool.target(&drill.standby).expect_to_replace(1).await,
     );
     use BackupError::{Drill, HasStandby, NoDrill};

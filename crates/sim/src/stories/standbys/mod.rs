@@ -78,6 +78,7 @@ struct Regions<'c> {
     operator: Tool,
     purpose: Purpose,
     place: &'static str,
+    server: &'static str,
     part_bytes: usize,
     large_copy_bytes: usize,
     /// The databases that may have been sent again, which gives them a later stamp than their last change's.
@@ -97,12 +98,12 @@ impl<'c> Regions<'c> {
         primary: &'c Cluster,
         prepare: impl FnOnce(&mut Setup),
     ) -> Step<Self> {
-        Self::seed_at(PLACE, purpose, primary, prepare).await
+        Self::seed_at((PLACE, "west"), purpose, primary, prepare).await
     }
 
     /// The standby's nodes have settings of their own. None is running yet, and nor is a shipper.
     async fn seed_at(
-        place: &'static str,
+        (place, server): (&'static str, &'static str),
         purpose: Purpose,
         primary: &'c Cluster,
         prepare: impl FnOnce(&mut Setup),
@@ -120,6 +121,7 @@ impl<'c> Regions<'c> {
             operator,
             purpose,
             place,
+            server,
             part_bytes,
             large_copy_bytes,
             may_be_mended,
@@ -129,9 +131,9 @@ impl<'c> Regions<'c> {
         let (Backup { host, target, .. }, source) = (&shipper.backup, &regions.operator.bucket(primary));
         let seed = async {
             let succession = Succession { host, source, target, place };
-            succession.expect(purpose).await?;
+            succession.expect(purpose, &regions.addresses()[1]).await?;
             target.reserve(1).await?;
-            succession.register(purpose, regions.addresses()).await;
+            succession.register(purpose, &regions.addresses()).await;
             shipper.seed(purpose, |_, _| {}).await
         };
         primary.world.timeout(PATIENCE, seed).await.ok_or(Halt::Astray)?.map_err(wrong)?;
@@ -141,8 +143,22 @@ impl<'c> Regions<'c> {
         Ok(regions)
     }
 
+    /// The standby's objects as they are now, under the same name on another server.
+    fn copy(&self) -> Self {
+        let mut standby = Cluster::new(&self.primary.executor, self.standby.setup.clone());
+        standby.began_as_standby = true;
+        standby.bucket.restore(&self.standby.bucket.content());
+        let (operator, failure) = (Tool::start(self.primary, CLIENTS), Arc::default());
+        Self { standby, operator, failure, server: "elsewhere", ..*self }
+    }
+
     fn addresses(&self) -> [Address; 2] {
-        [PRIMARYS_PLACE, self.place].map(|place| Address { place: place.into(), ..Address::default() })
+        let ends = [(PRIMARYS_PLACE, "east"), (self.place, self.server)];
+        ends.map(|(place, server)| Address {
+            place: place.into(),
+            endpoint: Some(server.into()),
+            region: None,
+        })
     }
 
     fn shipper(&self, tool: &Tool) -> Shipper {
