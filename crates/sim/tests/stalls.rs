@@ -89,6 +89,38 @@ fn no_stall_follows_a_cut_of_the_last_owner() {
     });
 }
 
+/// The gateway stalls with a ping on its way, and its client's write is the first thing that it sees when it wakes.
+#[test]
+fn a_node_that_stalls_does_not_take_its_peer_for_silent() {
+    holds(prepare, 40, |cluster| {
+        Box::pin(async move {
+            let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+            let gateway = (owner + 1) % 4;
+            let log_in = async || cluster.log_in(gateway).await.map_err(|_| Halt::Astray);
+            let (mut first, mut second) = (log_in().await?, log_in().await?);
+            first.query("CREATE TABLE d0.late (n int)").await.map_err(|_| Halt::Astray)?;
+            let insert = "INSERT INTO d0.late VALUES (1)";
+            second.query(insert).await.map_err(|_| Halt::Astray)?;
+            cluster.pause(owner);
+            let during_the_stall = async {
+                cluster.sleep(SECOND / 10 + cluster.dice.up_to(SECOND / 10)).await;
+                cluster.pause(gateway);
+                let wake = async {
+                    cluster.sleep(SECOND / 100).await;
+                    cluster.wake(owner);
+                    cluster.sleep(SECOND / 2 + cluster.dice.up_to(SECOND / 5)).await;
+                    cluster.wake(gateway);
+                };
+                futures::join!(second.query(insert), wake).0
+            };
+            let written = futures::join!(first.query(insert), during_the_stall).1;
+            written
+                .map(drop)
+                .map_err(|failure| Halt::Wrong(format!("a healthy owner's write failed: {failure}")))
+        })
+    });
+}
+
 /// A new term takes about 0.8 s with processors to spare. Starved as here, but with no fault, a payment takes under 0.7 s.
 #[test]
 #[should_panic(expected = "a bystander's payment took over 1s")]

@@ -11,7 +11,7 @@
 use std::{convert::Infallible, io, mem, sync::Arc, time::Duration};
 
 use front::Cancel;
-use host::{ConnectError, Instant, Map, Stream};
+use host::{ConnectError, Instant, Map, Stream, TICK};
 use parking_lot::Mutex;
 use protocol::IncarnationId;
 use tokio::sync::{Notify, oneshot};
@@ -91,6 +91,7 @@ struct State {
     pinged_at: Option<Instant>,
     /// Since when it has owed us a sign of life.
     awaited_since: Option<Instant>,
+    checked_at: Instant,
     /// What the last ping took. It is [`HANG_UP_AFTER`] if there has been none, if that was never answered, or if
     /// the peer cannot call us in turn.
     round_trip: Duration,
@@ -105,8 +106,11 @@ struct State {
 }
 
 impl State {
+    /// Once our next check is overdue, we may be the one that has stalled, with its answer unread. The check takes that time
+    /// off, but the requests that have queued meanwhile can run before it.
     fn silent_for(&self, now: Instant) -> Duration {
-        self.awaited_since.map_or(Duration::ZERO, |since| now - since)
+        let until = if self.connection.is_some() { now.min(self.checked_at + TICK) } else { now };
+        self.awaited_since.map_or(Duration::ZERO, |since| until - since)
     }
 
     /// How much longer it may say nothing before new calls are refused.
@@ -131,6 +135,7 @@ impl Link {
             pressing_call: 0,
             pinged_at: None,
             awaited_since: Some(now),
+            checked_at: now,
             round_trip: HANG_UP_AFTER,
             patience: LEAST_PATIENCE,
             rejoining_until: Instant::default(),
@@ -313,6 +318,7 @@ impl Link {
     /// `lost_time` is how long we were not running ourselves, which is not the peer's fault.
     pub fn check(&self, now: Instant, lost_time: Duration, ping: Ping) {
         let state = &mut *self.state.lock();
+        state.checked_at = now;
         let Some(connection) = &state.connection else { return };
         let (is_quiet, is_awaited) = (!mem::take(&mut state.was_heard), !connection.calls.is_empty());
         let is_pressed = connection.calls.contains_key(&state.pressing_call);
