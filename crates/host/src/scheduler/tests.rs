@@ -149,3 +149,15 @@ fn a_node_whose_threads_stall_waits_outside_tokio_until_it_is_idle() {
     assert!((0..120).all(|_| ends.recv_timeout(PATIENCE).is_ok()));
     until(|state| !state.is_on_guard && state.driver.is_some() && state.sleepers.len() == 3);
 }
+
+#[test]
+fn on_guard_a_thread_leaves_tokio_though_nobody_calls_it() {
+    let (scheduler, (ended, ends)) = (Scheduler::new(runtime(), 2), mpsc::channel());
+    thread::spawn(move || {
+        let mut state = scheduler.state.lock();
+        state.is_on_guard = true;
+        scheduler.drive(&mut state, Some(0));
+        ended.send(state.is_driven).unwrap();
+    });
+    assert_eq!(ends.recv_timeout(PATIENCE), Ok(false));
+}
