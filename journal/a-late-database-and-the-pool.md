@@ -11,7 +11,7 @@ A pool with no limit spares the other databases more than any refusal can, and r
 
     sim forecast --nodes 8 --merchants M --rate R --hop-micros H --connections C ...
 
-The first row is of 9e25c934. The others are of a draft in which payments share the hold of a first lock. Each figure is one seed, of 8 to 12 s. They are the transactions that took over 250 ms, with the payments' p99 in ms in brackets.
+The first row is of 9e25c934. The others are of a draft of 11147fe9, in which payments share the hold of a first lock. Each figure is one seed, of 8 to 12 s. They are the transactions that took over 250 ms, with the payments' p99 in ms in brackets.
 
 | Trouble | M, R, H | Pool, in seconds of the rate | With that pool | With no limit |
 |---|---|---|---|---|

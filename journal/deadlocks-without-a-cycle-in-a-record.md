@@ -15,3 +15,6 @@ By its rule 8 of 25 had no cycle, and with every UPDATE counted, 2. We did not t
 Others of that size committed after 36 to 49 s, and the slowest hundredth of all payments took over 20 s. So we take it for queueing at one row after another, and not for a hang, but have not shown that.
 
 A second run, with a dev build of 8ff18386 on a quieter machine, failed in the same two ways. By the checker's own rule 12 of 46 deadlocks had no cycle, and we did not count again with every UPDATE. Two requests had no answer in 50 s. It reported no other broken promise in 2,080 commits under 14 faults.
+
+**It is no hang, and no plain queue either.** In a third run, of 90 s with six faults, one whole payment over three rows had no answer in 50 s, and five faults fell within its wait.
+Meanwhile 27, 8 and 11 transactions that had begun after it committed on those rows, among them whole ones of five rows. So it is overtaken. We suspect that it loses its place whenever a fault or a cycle makes it begin again, and have not shown that.
