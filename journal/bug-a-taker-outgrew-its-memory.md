@@ -6,7 +6,7 @@ Kind: bug. Area: storage. Status: fixed.
 
 **The cause.** One shard's working set was bounded, but not their sum. Each fetch also kept its 4,096 pages, and the frames that they came from, until the last had arrived.
 
-**The fix,** in `pages/src/working_set.rs`. Each request takes its bytes and its pages from the allowance that scans have for reading ahead, and waits while half of that is in use. It keeps no page outside the cache. Shards take turns in the order in which they came, so the first is warm first.
+**The fix,** in `pages/src/working_set.rs`. Each request takes its bytes and its pages from the allowance that scans have for reading ahead, and waits while half of that is in use. It keeps no page outside the cache. Shards take turns.
 The same node then took 87 MiB.
 
 We did not queue in that allowance's semaphore. Scans only try it, and a waiter would have left them nothing.

@@ -24,4 +24,9 @@ In the independent test, 317 groups then moved. The late nodes' databases waited
 **Cost.** A database with 128 KiB to 1 MiB of changes takes one more snapshot when it moves. On a narrow link a wave takes longer: some 40 databases with 300 KB of new rows each took 10 s to leave at 3 MB/s. A node that is shut down still begins no handover after 20 s, and leaves the rest to be claimed.
 On a wide link the pause is as it was: in six runs of `sim forecast --fault leave`, the longest wait was 403 to 611 ms before, and 477 to 572 with the first draft.
 
-**The test** is `a_wave_of_moves_on_a_narrow_link_stops_no_database_for_the_uploads_of_others`, in `sim/tests/handovers.rs`. Writes to the databases that move take up to 330 ms there, their own commit included.
+**The test** is `a_wave_of_moves_on_a_narrow_link_stops_no_database_for_the_uploads_of_others`, in `sim/tests/handovers.rs`. These are the longest writes to the databases that move, their own commit included, over eight seeds at 3 or 5 MB/s:
+
+| The leaving node has | With the window | Without it, one seed |
+|---|---|---|
+| Some 40 databases with up to 600 KB of new rows | 230 to 390 ms | 240 ms, since each has a snapshot first |
+| Some 120 with up to 60 KB | 360 to 630 ms | 1,480 ms |

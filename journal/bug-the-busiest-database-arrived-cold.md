@@ -12,9 +12,11 @@ Kind: bug. Area: ownership. Status: fixed.
 | A last snapshot that spilled also compacted, and sent objects of 8 MiB behind all other snapshots | It compacts nothing, and sends objects of 1 MiB side by side, ahead of them |
 | The list had every leaf in memory, though those of a large table that is read at random take a request each and are not read again | Where under a quarter of a page's leaves are in memory they come last, and only 512 in all |
 | A taker whose reads were queueing fetched nothing, and said that it was warm | It leaves out only sets of up to 1,024 pages |
-| A giver went ahead after three rounds, warm or not | A move that can wait is put off for 10 s if over 1,024 pages have not arrived, twice at most |
+| A giver went ahead after three rounds, warm or not | A move that can wait is put off for 10 s if over 8,192 pages have not arrived, twice at most |
 
-**The test.** In `a_busy_database_arrives_with_the_pages_that_it_is_changing`, 1,000 writes a second land all over 2,000 pages while their node leaves. The move takes 36 reads of pages, and the longest write 367 and 516 ms in two seeds.
+We first put a move off from 1,024 pages. A stalling node then kept 83 groups of 8 MB for over 20 s, because their taker was too small to fetch them all in time.
+
+**The test.** In `a_busy_database_arrives_with_the_pages_that_it_is_changing`, 3,000 writes a second land all over 2,000 pages while their node leaves. In ten seeds the move takes 39 to 46 reads of pages, and the longest write 360 to 520 ms. Without the last snapshot's pages, one seed took 376 reads and 560 ms, for 44 and 472. At 1,000 writes a second the test passed without the fix, so its first version showed nothing.
 `a_table_in_use_is_listed_whole_and_rows_that_were_read_at_random_are_not` has the list. The put-off has no test of its own, and the other changes were not measured apart, nor on many machines.
 
 **Cost.** A shard whose last snapshot spills is stopped for one more round trip, in place of several for each write. A late owner may keep a busy group for 20 s longer.

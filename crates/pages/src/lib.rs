@@ -100,7 +100,6 @@ pub use vfs::{
     heap,
 };
 pub use waiting::Waiters;
-pub use working_set::MOST_COLD_PAGES;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum PageError {

@@ -12,8 +12,8 @@ use crate::{
     Image, PageError, PageStore, btree, image::Generation, page::PageNumber, snapshot::Cursor, store::Urgency,
 };
 
-/// A shard with more pages in use than this would keep its clients waiting for seconds at a cold owner.
-pub const MOST_COLD_PAGES: usize = 1024;
+/// A larger working set is fetched even on a full link.
+const SMALL_SET_PAGES: usize = 1024;
 /// A tree that is far larger than memory has this many pages looked for, for each that may be listed.
 const LOOKS_FOR_EACH: usize = 16;
 /// Where fewer than one in so many of a page's leaves are in memory, they were read at random, and are unlikely to be read again.
@@ -91,7 +91,7 @@ impl Image {
         let store = &base.shelf.store;
         numbers.retain(|&number| self.is_stored(number));
         numbers.truncate((store.pages_in_memory_at_most() / CACHE_SHARE) as usize);
-        let may_be_cold = !is_stopped && numbers.len() <= MOST_COLD_PAGES;
+        let may_be_cold = !is_stopped && numbers.len() <= SMALL_SET_PAGES;
         let at_once = PAGES_AT_ONCE.min(store.most_read_ahead.div_ceil(8));
         let (mut loads, urgency) = (Vec::new(), if is_stopped { Urgency::Opening } else { Urgency::Bulk });
         for numbers in numbers.chunks(at_once) {

@@ -64,9 +64,10 @@ async fn create_merchants(cluster: &Cluster, count: usize, most_rows: usize) -> 
 
 #[test]
 fn a_wave_of_moves_on_a_narrow_link_stops_no_database_for_the_uploads_of_others() {
-    for seed in 0..2 {
+    // The first have snapshots before they stop. The others are too small for that.
+    for (seed, count, most_rows, limit) in [(0, 80, 600, 3 * SECOND / 5), (1, 240, 90, SECOND)] {
         on_nodes(seed, 2, 1 << 30, async |cluster| {
-            let names = create_merchants(cluster, 80, 600).await;
+            let names = create_merchants(cluster, count, most_rows).await;
             cluster.sleep(5 * SECOND).await;
             let bandwidth = cluster.dice.pick(&[3_000_000, 5_000_000]);
             cluster.bucket.link.resize(Capacity { bandwidth: Some(bandwidth), ..Capacity::default() });
@@ -91,7 +92,7 @@ fn a_wave_of_moves_on_a_narrow_link_stops_no_database_for_the_uploads_of_others(
                 .map(|moves| waits.iter().filter(|it| it.0 == moves).map(|it| it.1).max().unwrap());
             let figures =
                 format!("seed {seed}, {bandwidth} B/s: {of_moved:?} and {of_others:?}, of {took:?}");
-            assert!(of_moved < 3 * SECOND / 5 && of_others < 2 * SECOND / 5, "{figures}");
+            assert!(of_moved < limit && of_others < 2 * SECOND / 5, "{figures}");
         });
     }
 }
@@ -136,7 +137,7 @@ fn a_busy_database_arrives_with_the_pages_that_it_is_changing() {
             let table = format!("CREATE TABLE {name}.busy (id int PRIMARY KEY, n int, note text)");
             send(cluster, &format!("{table}; INSERT INTO {name}.busy {rows}")).await;
             let write = async |turn: u32| {
-                cluster.sleep(turn * SECOND / 1000).await;
+                cluster.sleep(turn * SECOND / 3000).await;
                 let id = cluster.dice.within(0..8000);
                 send(cluster, &format!("UPDATE {name}.busy SET n = n + 1 WHERE id = {id}")).await
             };
@@ -147,7 +148,7 @@ fn a_busy_database_arrives_with_the_pages_that_it_is_changing() {
                 cluster.shut_down(1).await;
                 before
             };
-            let (waits, before) = join!(join_all((0..5000).map(write)), leave);
+            let (waits, before) = join!(join_all((0..12_000).map(write)), leave);
             let (longest, reads) = (waits.into_iter().max().unwrap(), page_reads() - before);
             assert_eq!(cluster.owner_of(name), Some(0));
             assert!(reads < 100, "seed {seed}: {reads} reads, and {longest:?}");

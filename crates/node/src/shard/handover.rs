@@ -13,7 +13,7 @@ use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 use bucket::Bucket;
 use futures::{FutureExt, future::join_all};
 use host::{Host, TICK};
-use pages::{MOST_COLD_PAGES, PAGE_SIZE};
+use pages::PAGE_SIZE;
 use protocol::{
     Arrival, Clock, IncarnationId, Lease, Log, Members, Record, Settlement, ShardId, Ticket, VOTE_TIME,
 };
@@ -60,7 +60,9 @@ const MOST_PAGES: usize = 64 << 10;
 const MOST_ROUNDS: usize = 3;
 /// Or once it has no more changes than this, which mostly fit in its last manifest.
 const MOST_LEFT_BYTES: usize = 1 << 20;
-/// A move that can wait is put off if a busy group's pages have not arrived, but only so many times.
+/// A move that can wait is put off if more pages than this have not arrived, but only so many times. That takes a hundred
+/// transactions a second. For a quieter group, staying at a late owner is worse than arriving cold.
+const MOST_COLD_PAGES: usize = 8 << 10;
 const MOST_TIMES_PUT_OFF: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
