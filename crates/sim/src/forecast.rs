@@ -59,6 +59,9 @@ pub struct Forecast {
     /// Each node's memory for pages
     #[arg(long, default_value_t = 256 << 10)]
     cache_kib: usize,
+    /// Each node's disk for pages [default: none]
+    #[arg(long)]
+    disk_kib: Option<u64>,
     /// Simulated seconds to measure
     #[arg(long, default_value_t = 20)]
     seconds: u64,
@@ -202,6 +205,7 @@ impl Forecast {
         (setup.bucket_latency, setup.network_latency) =
             (self.latency, Duration::from_micros(2 * self.hop_micros));
         (setup.cache_bytes, setup.memory_bytes) = (self.cache_kib << 10, 4 << 30);
+        setup.disk_bytes = self.disk_kib.map(|kib| kib << 10);
         setup.node.first_owners = self.owners.unwrap_or(setup.node.first_owners);
         executor.make_work_free();
         executor.set_queueing(Duration::from_micros(self.queue_micros));

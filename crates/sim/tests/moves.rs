@@ -42,3 +42,13 @@ fn a_tenfold_load_is_prompt_again_within_fifteen_seconds() {
     let limit = Duration::from_millis(250);
     assert!(before[0] > limit && after.iter().all(|&p99| p99 < limit), "{figures}");
 }
+
+/// With nothing moved, the p99 is that of a cluster which strikes nobody off. The same stalls do move data that is in memory.
+#[test]
+fn stalls_that_wander_move_nothing_to_cold_caches() {
+    let load = "--nodes 9 --owners 6 --rate 300 --merchants 48 --customers 2000 --wander 10 --seconds 25";
+    let figures = forecast(&format!("{load} --cache-kib 1024 --disk-kib 65536"));
+    assert_eq!(figures.moves(), 0, "{figures}");
+    let figures = forecast(load);
+    assert!(figures.moves() > 0, "{figures}");
+}
