@@ -148,7 +148,7 @@ impl Trend {
         }
         let moved = layout.places.iter().filter(|(group, node)| before.places.get(group) != Some(node));
         self.placed_for.extend(moved.map(|(&group, _)| (group, 0)));
-        self.budget.pass_second(rules);
+        self.budget.pass_second(rules.calm_for);
     }
 
     /// The absent owners whose places are kept.
@@ -171,7 +171,7 @@ impl Trend {
 
     /// Remembers what no layout shows.
     pub fn note(&mut self, survey: Survey, plan: &Plan) {
-        self.budget.spend(survey, plan);
+        self.budget.spend(survey, &plan.layout, &plan.reason);
         if plan.sequencer.is_some() {
             self.sequenced_for = Some(0);
         }
@@ -186,8 +186,8 @@ pub fn plan(survey: Survey, trend: &Trend, rules: Rules) -> Option<Plan> {
     let totals = Totals::of(survey, trend.away().count())?;
     let priced = |plan: Option<Plan>| {
         let mut plan = plan?;
-        moves::hand_down(survey, &mut plan.layout, rules);
-        trend.budget.allows(survey, &plan).then_some(plan)
+        moves::hand_down(survey, &mut plan.layout, rules.has_heirs);
+        trend.budget.allows(survey, &plan.layout, &plan.reason).then_some(plan)
     };
     let mut plan = priced(lateness::strike_off(survey, totals, trend))
         .or_else(|| priced(owners::resize(survey, totals, trend, rules)))

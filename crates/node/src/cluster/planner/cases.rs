@@ -32,6 +32,7 @@ struct Fleet {
     is_crowded: bool,
     is_large: bool,
     is_upgraded: bool,
+    has_older_nodes: bool,
     sequencer: u64,
     maps: Vec<Reason>,
     moves: usize,
@@ -134,7 +135,8 @@ impl Fleet {
     fn decide(&mut self, owners: &BTreeSet<NodeId>) -> bool {
         let survey = Survey { nodes: &self.nodes, layout: &self.layout, owners };
         self.trend.observe(survey, RULES);
-        let Some(plan) = plan(survey, &self.trend, Rules { is_upgraded: self.is_upgraded, ..RULES }) else {
+        let rules = Rules { is_upgraded: self.is_upgraded, has_heirs: !self.has_older_nodes, ..RULES };
+        let Some(plan) = plan(survey, &self.trend, rules) else {
             return false;
         };
         self.trend.note(survey, &plan);
@@ -263,11 +265,21 @@ fn an_heir_gets_the_leavers_groups_and_no_other_moves() {
     assert_eq!((fleet.run(3), fleet.late()), (16, vec![5]));
     let moves = BTreeSet::from_iter(homes.into_iter().zip(fleet.homes()).filter(|(from, to)| from != to));
     assert_eq!(Vec::from_iter(moves), [(5, 16)]);
+    let map = fleet.roster().map.unwrap();
+    assert_eq!(OwnerMap::decode(&protocol::keys::map(1), &map.encode()).as_ref(), Ok(&*map));
     // Both have their share once the leaver is back.
     (fleet.load, fleet.stalls) = (16 * 42, [].into());
     assert_eq!((fleet.run(100), fleet.late()), (17, vec![]));
     let share = |node| fleet.homes().into_iter().filter(|&home| home == node).count();
     assert!([5, 16].into_iter().all(|node| (150..350).contains(&share(node))));
+}
+
+#[test]
+fn beside_nodes_that_know_no_heirs_every_owner_hashes_by_its_own_id() {
+    let mut fleet = Fleet { load: 16 * 39, has_older_nodes: true, ..Fleet::of(20) };
+    fleet.run(10);
+    fleet.stalls.insert(5, 200);
+    assert_eq!((fleet.run(3), fleet.late(), fleet.layout.hashed_as.len()), (16, vec![5], 0));
 }
 
 /// Each seed has its own cluster, load and weather. Only the weather changes, so every move is a choice.
@@ -312,6 +324,19 @@ fn no_weather_moves_more_to_cold_caches_than_the_budget() {
         }
     }
     assert!(spent > 12 * 256, "only {spent} moved");
+}
+
+/// As on 64 nodes, where the owners went from 16 to 61 under a steady load.
+#[test]
+fn only_a_high_load_that_lasts_adds_cold_owners_and_then_few() {
+    let mut fleet = Fleet { is_large: true, ..Fleet::of(64) };
+    assert_eq!(fleet.run(1), 16);
+    for (load, seconds) in [(63, 60), (85, 8), (70, 60)] {
+        fleet.load = 16 * load;
+        assert_eq!(fleet.run(seconds), 16, "{load}");
+    }
+    fleet.load = 16 * 80;
+    assert_eq!([9, 1, 60].map(|seconds| fleet.run(seconds)), [16, 22, 22]);
 }
 
 #[test]

@@ -90,7 +90,8 @@ fn place(survey: Survey, moves: BTreeMap<GroupId, NodeId>, reason: Reason) -> Op
 
 /// Heavy groups move first, so that few need to.
 pub fn even_out(survey: Survey, trend: &Trend, rules: Rules) -> Option<Plan> {
-    if trend.uneven_for < LASTS {
+    let lasts = if survey.cold_owners().next().is_some() { RESTS } else { LASTS };
+    if trend.uneven_for < lasts {
         return None;
     }
     let (mean, mut takers, mut moves) = (mean_strain(survey), Takers::of(survey), BTreeMap::new());

@@ -8,7 +8,9 @@ use std::{
 use protocol::{Layout, NodeId};
 use serde::Serialize;
 
-use super::{BUSY, Candidate, FULL, LASTS, PATIENCE, Plan, RESTS, Reason, Rules, Survey, Totals, Trend};
+use super::{
+    BUSY, Candidate, FULL, LASTS, PATIENCE, Plan, RESTS, Reason, Rules, SATURATED, Survey, Totals, Trend,
+};
 use crate::rpc::workload::Workload;
 
 /// When owners are added, they are as many as bring their mean load and fullness to these percentages.
@@ -41,7 +43,8 @@ impl Need {
 
 /// Why there are too few owners, if there are.
 pub fn pressure(totals: Totals) -> Option<Reason> {
-    if totals.load > BUSY * totals.owners {
+    let bearable = if totals.is_cold { SATURATED } else { BUSY };
+    if totals.load > bearable * totals.owners {
         Some(Reason::Busy(totals.mean(totals.load)))
     } else if totals.owners_for_data(FULL) > totals.owners {
         Some(Reason::Full(totals.mean(totals.fullness)))
@@ -52,7 +55,7 @@ pub fn pressure(totals: Totals) -> Option<Reason> {
 
 fn for_load(totals: Totals) -> usize {
     let load = if totals.load > OVERRUN * totals.owners { 2 * totals.load } else { totals.load };
-    load.div_ceil(LOAD_AIM)
+    load.div_ceil(if totals.is_cold { BUSY } else { LOAD_AIM })
 }
 
 pub fn needed(totals: Totals) -> usize {
@@ -81,13 +84,18 @@ pub fn resize(survey: Survey, totals: Totals, trend: &Trend, rules: Rules) -> Op
     let late = if is_pressed { trend.still_late(survey.layout) } else { survey.layout.late.clone() };
     let nodes = Vec::from_iter(survey.nodes.iter().filter(|it| !late.contains(&it.id)));
 
+    // Warming a cache is work too, and must not call for the next cold move.
+    let has_lasted = |it: &Reason| {
+        trend.pressed_for >= if totals.is_cold && matches!(it, Reason::Busy(_)) { RESTS } else { LASTS }
+    };
+
     let (count, reason) = if named.is_none() && nodes.len() > rules.first_owners {
         // A writer that has just come has yet to hear who holds the groups.
         (totals.has_all || trend.mapped_for >= RESTS).then_some(())?;
         // After an upgrade there are warm caches to leave, a little at a time. After a start, databases are still being opened.
         let stay = if rules.is_upgraded && totals.fullness > 100 { kept.len() } else { 0 };
         (for_load(totals).max(rules.first_owners).max(stay), Reason::First)
-    } else if let Some(reason) = pressure(totals).filter(|_| trend.pressed_for >= LASTS) {
+    } else if let Some(reason) = pressure(totals).filter(has_lasted) {
         // Without a list, every node owns already.
         (needed(totals).max(named?.len() - away.len()), reason)
     } else if is_quiet(totals) && trend.quiet_for >= rules.calm_for {

@@ -87,6 +87,8 @@ pub struct Totals {
     pub fullness: usize,
     reuse: usize,
     pub has_all: bool,
+    /// Whether most would leave their groups to cold caches.
+    pub is_cold: bool,
 }
 
 impl Totals {
@@ -115,6 +117,7 @@ impl Totals {
             fullness: sum(|it| it.fullness) + coming(|it| it.fullness),
             reuse: sum(reuse) + coming(reuse),
             has_all: known == count,
+            is_cold: 2 * survey.cold_owners().count() > known,
         })
     }
 
