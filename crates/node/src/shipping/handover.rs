@@ -41,9 +41,9 @@ impl Handover<'_> {
                     let shipped = self.until_whole(&windows, hopeless).await?;
                     succession.expect_to_succeed().await?;
                     succession.retire(shipped).await;
-                    let whole = self.until_whole(&windows, hopeless).await?;
-                    // Had we been cut short before, another standby could still take over with no loss.
-                    succession.claim().await?;
+                    // Nobody takes writes now, so the claim must add no time.
+                    let last_window = self.until_whole(&windows, hopeless);
+                    let (whole, ()) = futures::future::try_join(last_window, succession.claim()).await?;
                     let _ = last.set(whole);
                     Ok(())
                 };
