@@ -6,26 +6,47 @@
 //! [stamps](super::stamps). One that another has passed runs again.
 //!
 //! Its other part has been prepared by then, so a second run that fails aborts all that was built on that. So only a part
-//! that succeeds both with and without the others' changes may join. `models/company.py` checks the order.
+//! that succeeds both with and without the others' changes may join. That says nothing of each subset of them, so nobody
+//! shares while a shard gives reason for [`Caution`]. `models/company.py` checks the order.
 
 use std::sync::{
     Arc, Weak,
     atomic::{AtomicUsize, Ordering::SeqCst},
 };
 
+use host::Instant;
 use pages::Image;
 use parking_lot::Mutex;
 use protocol::{Remainder, Term};
 use tokio::sync::Notify;
+use values::{SqlError, SqlState};
 
-use super::run::Ran;
-use crate::rpc::plan::Part;
+use crate::{rpc::plan::Part, times::LATELY};
 
 /// Where a lock's company is found.
 #[derive(Default)]
 pub struct Door {
     open: Mutex<Weak<Open>>,
     opened: Notify,
+}
+
+/// Whether a shard has lately shown that the order of its payments may decide how they end: one has failed, or rows were locked.
+#[derive(Default)]
+pub struct Caution(Mutex<Instant>);
+
+impl Caution {
+    pub fn raise(&self, now: Instant) {
+        *self.0.lock() = now + LATELY;
+    }
+
+    /// A second delivery fails on the first in any order, which a trial finds.
+    pub fn note(&self, error: Option<&SqlError>, now: Instant) {
+        error.filter(|it| it.state != SqlState::UNIQUE_VIOLATION).inspect(|_| self.raise(now));
+    }
+
+    pub fn is_due(&self, now: Instant) -> bool {
+        now < *self.0.lock()
+    }
 }
 
 /// Only first locks keep it open, since the others need no round trip, and would otherwise never let go.
@@ -77,13 +98,12 @@ impl Door {
 
 impl Member {
     /// Whether it may stay. `run` runs its part on the others' changes.
-    pub async fn fits(&self, term: Option<Term>, run: impl AsyncFnOnce(&Image) -> Option<Ran>) -> bool {
+    pub async fn fits(&self, term: Option<Term>, run: impl AsyncFnOnce(&Image) -> Option<Image>) -> bool {
         if term != self.company.term {
             return false;
         }
         let mut trial = self.company.trial.lock().await;
-        let ran = run(&trial).await;
-        ran.as_ref().and_then(fit_image).map(|image| *trial = image.clone()).is_some()
+        run(&trial).await.filter(is_fit).map(|image| *trial = image).is_some()
     }
 
     /// Whether another has been appended since we joined.
@@ -101,7 +121,7 @@ pub fn is_sociable(part: &Part) -> bool {
     part.interactive.is_none() && !part.creates && !part.terms.may_only_read && !part.sets_sequence()
 }
 
-/// What it has made, if it has succeeded. The rows that a feed captures need a gap between two stamps, which a company does not leave.
-pub fn fit_image(ran: &Ran) -> Option<&Image> {
-    ran.image.as_ref().filter(|image| sql::Owed::of(image).is_none_or(|owed| owed.rows.is_none()))
+/// The rows that a feed captures need a gap between two stamps, which a company does not leave.
+pub fn is_fit(image: &Image) -> bool {
+    sql::Owed::of(image).is_none_or(|owed| owed.rows.is_none())
 }

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use protocol::{Epoch, History, Outcome, ShardId, Timestamp, Tip, Version};
 
 use super::{
+    company::Caution,
     expires::Expires,
     group::{Closed, Group},
     habit::Habit,
@@ -63,6 +64,7 @@ pub struct Shard {
     pub merge_size: MergeSize,
     pub(super) lock: Arc<Lock>,
     pub stamps: Arc<Stamps>,
+    pub caution: Caution,
     /// Made when the first is taken.
     pub row_locks: std::sync::OnceLock<Arc<super::row_locks::RowLocks>>,
     /// Roles that may only read the database queue here, so that at most one of them is ahead of a writer.
@@ -223,6 +225,7 @@ impl Shard {
             merge_size: MergeSize::default(),
             lock: Arc::default(),
             stamps: Arc::default(),
+            caution: Caution::default(),
             row_locks: Default::default(),
             guests: Default::default(),
             rebuilds: tokio::sync::Semaphore::new(REBUILDS_AT_ONCE),

@@ -35,6 +35,7 @@ use crate::{
     cluster::routes::Router,
     rpc::{
         deadline::Deadline,
+        link::LEAST_PATIENCE,
         message::{Bid, Notice, Reply, Shortcut, Task},
         peers::Peers,
         place::{GRACE, Place, Rank, Wait, Waiter},
@@ -194,7 +195,10 @@ impl Locking {
     /// The part whose owner should coordinate. No lock is then held for a round trip that need not be.
     pub fn coordinating<'a>(&self, plan: &'a Plan) -> &'a Part {
         let rank_and_name = |part: &&'a Arc<Part>| (self.router.rank(&part.shard), &part.shard);
-        let part = match self.has_shortcuts(plan) {
+        // Its busy shard would stay undecided for six slow hops, where the owner of that needs two.
+        let is_far =
+            |part: &Arc<Part>| self.peers.patience(self.router.route(&part.shard).node) > LEAST_PATIENCE;
+        let part = match self.has_shortcuts(plan) && !plan.parts.iter().any(is_far) {
             true => plan.parts.iter().min_by_key(rank_and_name),
             false => plan.parts.iter().max_by_key(rank_and_name),
         };

@@ -190,9 +190,10 @@ impl Participant {
             return Err(Cause::LockBusy.into());
         }
         let results = mem::take(&mut executed.ran.results);
+        shard.caution.note(results.error.as_ref(), asked_at);
         let term = executed.tip.depends_on.as_ref().map(|nearest| nearest.txn().term);
         let mut remainder = None;
-        if let Some(image) = company::fit_image(&executed.ran).filter(|_| job.may_share)
+        if let Some(image) = executed.ran.image.as_ref().filter(|it| job.may_share && company::is_fit(it))
             && matches!(shortcut, Some(Shortcut::Share))
         {
             remainder = Some(seat.take_remainder(Remainder::of(bid.hold.0)));
@@ -216,9 +217,13 @@ impl Participant {
 
     /// A second run would wait for a locked row, and a coordinator elsewhere could keep the others waiting until its lock lapsed.
     fn may_share(&self, shard: &Shard, job: &Job, bid: &Bid, shortcut: &Shortcut) -> bool {
+        let now = self.host.now();
+        if shard.row_locks.get().is_some_and(|locks| locks.has_others_than(None)) {
+            shard.caution.raise(now);
+        }
         company::is_sociable(&bid.part)
             && !job.is_slow()
-            && shard.row_locks.get().is_none_or(|locks| !locks.has_others_than(None))
+            && !shard.caution.is_due(now)
             && (bid.coordinator == self.me || matches!(shortcut, Shortcut::Prepare(_)))
     }
 
@@ -235,12 +240,12 @@ impl Participant {
             let (lock, executed) = self.locker.run_briefly(shard, job, bid.wait).await?;
             let Some(member) = lock.member() else { return Ok((lock, executed)) };
             let run = async |others: &Image| {
-                self.runner
-                    .run_in_place(shard, others, &bid.part, bid.goal, &mut Effort::default())
-                    .await
-                    .ok()
+                let effort = &mut Effort::default();
+                let ran = self.runner.run_in_place(shard, others, &bid.part, bid.goal, effort).await.ok()?;
+                shard.caution.note(ran.results.error.as_ref(), self.host.now());
+                ran.image
             };
-            if company::fit_image(&executed.ran).is_some()
+            if executed.ran.image.as_ref().is_some_and(company::is_fit)
                 && remainder.is_none_or(|it| !shard.stamps.awaits(it))
                 && Box::pin(member.fits(bid.term, run)).await
             {
@@ -377,9 +382,11 @@ impl Participant {
         nearest.filter(|it| it.get() == Some(Decision::Abort)).inspect(|it| self.rewind(&held.shard, it));
         let (newest, mut rerun) = (held.shard.state.lock().history.tip(), None);
         if newest.version < held.executed.tip.version || has_been_passed {
-            rerun = Some(Box::pin(self.run_again(&mut held, newest)).await?);
+            let shard = held.shard.clone();
+            let warn = |_: &_| has_been_passed.then(|| shard.caution.raise(self.host.now())).unwrap_or(());
+            rerun = Some(Box::pin(self.run_again(&mut held, newest)).await.inspect_err(warn)?);
         }
-        if has_been_passed && company::fit_image(&held.executed.ran).is_none() {
+        if has_been_passed && !held.executed.ran.image.as_ref().is_some_and(company::is_fit) {
             return Err(Cause::Rewound.into());
         }
         let Hold { lock, shard, bid, executed: Executed { tip, ran, change }, in_use } = held;

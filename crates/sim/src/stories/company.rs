@@ -7,10 +7,11 @@ use lab::history::Action;
 
 use super::{
     Step,
+    chains::within,
     moments::{add, check, table},
     payments::Payment,
 };
-use crate::{Cluster, Halt, Point, Verb, cluster::list, millis, secs};
+use crate::{Cluster, Halt, Harm, Point, Verb, cluster::list, millis, secs};
 
 const DATABASES: u32 = 5;
 
@@ -97,4 +98,56 @@ pub async fn a_stamp_is_lost_with_its_connection(cluster: &Cluster) -> Step {
         Ok(())
     };
     join!(pay(far), lose).1
+}
+
+/// Whether a debit fails depends on which of the others come first. A whole payment must not be refused for that.
+pub async fn a_crowd_pays_from_nearly_empty_accounts(cluster: &Cluster) -> Step {
+    let create =
+        |it| format!("CREATE TABLE {0} (n int CHECK (n >= 0)); INSERT INTO {0} VALUES (10);", table(it));
+    cluster.commit_sql(0, &String::from_iter((0..DATABASES).map(create))).await?;
+    for (one, other) in [(0, 1), (0, 2), (1, 2)] {
+        cluster.wires.set_link_lag(one, other, cluster.dice.any_scale(millis(1), millis(10)));
+    }
+    let pay = async |_| {
+        for _ in 0..8 {
+            let from = cluster.dice.within(0..DATABASES as usize) as u32;
+            let to = (from + cluster.dice.within(1..DATABASES as usize) as u32) % DATABASES;
+            let (cents, node) = (cluster.dice.within(1..11) as i64, cluster.dice.within(cluster.machines()));
+            let failure = cluster.sql(node, &(add(from, -cents) + &add(to, cents))).await.err();
+            let failure = failure.filter(|it| it.code() != Some("23514"));
+            check(failure.is_none(), || format!("a payment ended with {failure:?}"))?;
+        }
+        Ok(())
+    };
+    try_join_all((0..48).map(pay)).await?;
+    // The first payments cannot know that the accounts are nearly empty. Those that follow must abort nothing.
+    let before = cluster.cascaded_aborts();
+    try_join_all((0..48).map(pay)).await?;
+    let aborts = cluster.cascaded_aborts() - before;
+    check(aborts == 0, || format!("{aborts} payments followed an abort"))
+}
+
+/// If its node coordinated, a write to the other database would wait for six of them.
+pub async fn a_slow_payer_holds_a_busy_database_for_two_hops(cluster: &Cluster) -> Step {
+    const HOP: std::time::Duration = millis(150);
+    let Payment { near, far, coordinator: slow, participant: healthy } = Payment::cast(cluster)?;
+    let pay = async || cluster.run(healthy, &[near, far].map(list).map(Action::Append)).await;
+    pay().await;
+    (cluster.sequencer()? != slow).then_some(()).ok_or(Halt::Astray)?;
+    let _harm = cluster.harm(Harm::Links(slow));
+    cluster.machines().for_each(|peer| cluster.wires.set_link_lag(slow, peer, HOP));
+    cluster.sleep(secs(2)).await;
+    let (longest, is_over) = (Cell::new(secs(0)), Cell::new(false));
+    let write = async {
+        while !is_over.get() {
+            let began = cluster.world.now();
+            cluster.serves(healthy, far).await;
+            longest.update(|longest| longest.max(cluster.world.now() - began));
+        }
+    };
+    join!(write, async { (pay().await, is_over.set(true)) });
+    let has_stayed = cluster.owner(near) == Some(slow);
+    cluster.machines().for_each(|peer| cluster.wires.set_link_lag(slow, peer, secs(0)));
+    has_stayed.then_some(()).ok_or(Halt::Astray)?;
+    within(5 * HOP, longest.get())
 }

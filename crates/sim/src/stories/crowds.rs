@@ -305,3 +305,5 @@ impl<'a> Client<'a> {
         in_time.unwrap_or_else(|| Err(Halt::Wrong(format!("it is jammed: {sql}"))))
     }
 }
+
+pub use a_wave_of_aborts_dies_out as a_wave_of_aborts_dies_out_without_shortcuts;

@@ -140,7 +140,7 @@ pub static STORIES: &[Story] = &stories![
         feed::keep_history(setup);
     },
     feed::a_zombie_is_asked_for_its_changes in watched_trio,
-    feed::a_prepare_is_late_for_an_idle_database in watched_trio_without_shortcuts,
+    feed::a_prepare_is_late_for_an_idle_database in |setup| without_shortcuts(setup, watched_trio),
     feed::an_idle_zombie_is_asked_for_its_changes in feed::prepare_loner,
     feed::a_transaction_is_open_when_the_first_slot_is_made in watched_trio,
     overload::an_overload_ends_with_its_trigger in overload::prepare,
@@ -412,18 +412,22 @@ pub static STORIES: &[Story] = &stories![
     payments::a_payment_expires_as_it_is_proposed in trio,
     payments::participants_miss_their_decisions in trio,
     payments::an_abort_overtakes_a_vote in trio,
-    payments::an_audit_sees_half_a_prepare in trio_without_shortcuts,
-    payments::an_audit_sees_half_a_durable_prepare in trio_without_shortcuts,
-    payments::an_audit_that_writes_sees_half_a_prepare in trio_without_shortcuts,
+    payments::an_audit_sees_half_a_prepare in |setup| without_shortcuts(setup, trio),
+    payments::an_audit_sees_half_a_durable_prepare in |setup| without_shortcuts(setup, trio),
+    payments::an_audit_that_writes_sees_half_a_prepare in |setup| without_shortcuts(setup, trio),
     payments::an_audit_outruns_a_decision in trio_of_owners,
-    payments::two_writes_overtake_an_audit in trio_without_shortcuts,
-    payments::a_coordinator_sleeps_on_its_lock in trio_without_shortcuts,
+    payments::two_writes_overtake_an_audit in |setup| without_shortcuts(setup, trio),
+    payments::a_coordinator_sleeps_on_its_lock in |setup| without_shortcuts(setup, trio),
     payments::a_savepoint_comes_between_a_count_and_an_error in trio,
     payments::each_part_is_larger_than_the_cache in trio,
     rewinds::an_abort_overtakes_an_early_vote in trio_of_owners,
     rewinds::a_duplicate_outlives_its_original in trio_of_owners,
     rewinds::a_debit_outlives_its_funds in trio_of_owners,
     rewinds::an_answer_outlives_what_it_saw in trio_of_owners,
+    rewinds::an_abort_overtakes_an_early_vote_without_shortcuts in |setup| without_shortcuts(setup, trio_of_owners),
+    rewinds::a_duplicate_outlives_its_original_without_shortcuts in |setup| without_shortcuts(setup, trio_of_owners),
+    rewinds::a_debit_outlives_its_funds_without_shortcuts in |setup| without_shortcuts(setup, trio_of_owners),
+    rewinds::an_answer_outlives_what_it_saw_without_shortcuts in |setup| without_shortcuts(setup, trio_of_owners),
     rewinds::a_dropped_entry_outlives_a_snapshot in eager_trio_of_owners,
     chains::connections_are_reset_under_a_chain in distant_trio,
     errands::a_recovery_owner_cannot_read_a_log in errands::busy,
@@ -469,6 +473,7 @@ pub static STORIES: &[Story] = &stories![
     starvation::no_abort_crosses_into_the_next_term in trio_of_owners,
     starvation::a_backlog_of_payments_starves_no_busy_database in starvation::far_apart,
     crowds::a_wave_of_aborts_dies_out in crowds::prepare,
+    crowds::a_wave_of_aborts_dies_out_without_shortcuts in |setup| without_shortcuts(setup, crowds::prepare),
     crowds::few_go_to_the_bucket_for_a_stall in crowds::prepare,
     crowds::successors_share_a_weak_bucket in crowds::prepare_twenty,
     errands::one_key_of_a_dead_log_hangs in errands::eight,
@@ -500,6 +505,8 @@ pub static STORIES: &[Story] = &stories![
     moments::a_moment_is_read_before_a_payment_aborts in moments::prepare,
     moments::moments_are_read_while_payments_cross in moments::prepare,
     company::a_crowd_pays_over_uneven_links in moments::prepare,
+    company::a_crowd_pays_from_nearly_empty_accounts in moments::prepare,
+    company::a_slow_payer_holds_a_busy_database_for_two_hops in trio_of_owners,
     company::a_stamp_is_lost_with_its_connection in trio_of_owners,
     moments::now_divides_the_writes_of_a_pool in moments::prepare,
     moments::the_time_is_asked_as_the_fastest_node_fails in moments::prepare,
@@ -596,8 +603,8 @@ pub static STORIES: &[Story] = &stories![
     tenants::a_slow_payment_is_run_again_after_a_late_vote in watched_trio,
     deadlines::a_slow_payment_outlasts_a_silence in watched_trio,
     deadlines::the_waits_before_a_refusal_share_one_deadline in watched_trio,
-    deadlines::a_payment_that_is_slow_to_open_is_not_handed_back in trio,
-    deadlines::a_stand_in_hands_its_payment_back in watched_trio_without_shortcuts,
+    deadlines::a_payment_that_is_slow_to_open_is_not_handed_back in |setup| without_shortcuts(setup, trio),
+    deadlines::a_stand_in_hands_its_payment_back in |setup| without_shortcuts(setup, watched_trio),
     tenants::a_statement_kills_whoever_runs_it in tenants::make_takeovers_instant,
     tenants::a_snapshot_passes_a_slow_write in |setup| {
         watched_trio(setup);
@@ -625,14 +632,9 @@ fn trio(setup: &mut Setup) {
     (setup.node.protocol.retention, setup.node.expire_every) = (Duration::ZERO, millis(20));
 }
 
-/// A payment's first lock is held for another node, as it is whenever the plan's order is not the one that its gateway expected.
-fn trio_without_shortcuts(setup: &mut Setup) {
-    trio(setup);
-    setup.node.takes_shortcuts = false;
-}
-
-fn watched_trio_without_shortcuts(setup: &mut Setup) {
-    watched_trio(setup);
+/// A payment's first lock is held alone and for another node, as it is over slow links and beside the last release.
+fn without_shortcuts(setup: &mut Setup, prepare: fn(&mut Setup)) {
+    prepare(setup);
     setup.node.takes_shortcuts = false;
 }
 

@@ -135,3 +135,9 @@ pub async fn a_dropped_entry_outlives_a_snapshot(cluster: &Cluster) -> Step {
     cluster.kill(middle.node);
     cluster.expect(async || cluster.serves(last.node, middle.database).await).await
 }
+
+// The owner of the later name then coordinates, so the first payment's abort begins in the middle.
+pub use a_debit_outlives_its_funds as a_debit_outlives_its_funds_without_shortcuts;
+pub use a_duplicate_outlives_its_original as a_duplicate_outlives_its_original_without_shortcuts;
+pub use an_abort_overtakes_an_early_vote as an_abort_overtakes_an_early_vote_without_shortcuts;
+pub use an_answer_outlives_what_it_saw as an_answer_outlives_what_it_saw_without_shortcuts;
