@@ -52,6 +52,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A verdict that its coordinator has in hand is not forced](forcing-storms.md) | replaced |
 | committing | [Transactions that fight over a row take turns, and the owner remembers the fight](turns.md) | replaced |
 | ownership | [A million databases, nearly all of them idle](a-million-databases.md) | current |
+| ownership | [Moves to cold caches have a budget, and wait for a spell of stalls to pass](a-price-for-every-move.md) | current |
 | ownership | [What the core could lose, and what it could not](a-smaller-core.md) | current |
 | ownership | [Recovering while the claim is made](cold-takeovers.md) | current |
 | ownership | [One lease and one directory for each group of databases](groups.md) | current |
@@ -65,6 +66,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | ownership | [One node winds a dead log up, and a last floor replaces the floor re-check](winding-up-a-log.md) | current |
 | ownership | [How many takeovers at once](many-takeovers-at-once.md) | replaced |
 | ownership | [A busy database moves only if its node is strained](moving-for-load.md) | replaced |
+| ownership | [Data far beyond all caches gets owners for what is used again](owners-for-what-is-used.md) | replaced |
 | ownership | [A takeover in one round trip](takeover-in-one-round-trip.md) | replaced |
 | failover | [A second for bystanders, with room to spare](bystanders.md) | current |
 | failover | [Two nodes that are cut from each other talk through a third](detours.md) | current |
@@ -179,6 +181,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [Watching a cluster, and restarting it in turn](watching-and-restarting.md) | current |
 | operations | [Owners tell a session what its statements have spent](why-a-statement-is-slow.md) | current |
 | speed | [A node schedules its own tasks, and each database's writes have one lane](a-scheduler-of-our-own.md) | current |
+| speed | [Other threads take over from one whose processor is withheld](a-stalled-processor.md) | current |
 | speed | [Plain requests go in batches, and their replies to lent sockets](batches-and-lent-sockets.md) | current |
 | speed | [Less work round SQLite for each statement](compiled-plans.md) | current |
 | speed | [Less work for each value, counted in instructions](counting-the-engines-instructions.md) | current |
@@ -233,12 +236,10 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A claim through a join conflicted, and other claims stored wrong bills](bug-a-claim-through-a-join-conflicts.md) | open |
 | committing | [A payment was refused for 20 s beside large transactions](bug-a-payment-kept-depending-on-aborted-ones.md) | open |
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
-| committing | [A rerun after a setval keeps an earlier id](bug-a-rerun-after-a-setval-keeps-an-earlier-id.md) | open |
 | committing | [Locks missed rows, and waits for them failed](bug-locks-missed-rows-and-waits-failed.md) | open |
 | committing | [Refusals and delays that came with other fixes](bug-new-refusals-after-fixes.md) | open |
 | committing | [Readers that write elsewhere halve a writer's commits](bug-readers-halve-a-writers-commits.md) | open |
 | ownership | [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md) | open |
-| ownership | [The map strikes off owners until no spare is left, and then keeps the late ones](bug-the-map-strikes-off-every-spare.md) | open |
 | failover | [A new node waits for a slow clock at the bucket](bug-a-new-node-waits-for-a-slow-bucket-clock.md) | open |
 | failover | [A part of the bucket answers nobody](bug-a-part-of-the-bucket-answers-nobody.md) | open |
 | failover | [Healthy nodes are replaced, and storms only count it](bug-healthy-nodes-are-replaced.md) | open |
@@ -251,14 +252,18 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md) | open |
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
 | sql | [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md) | open |
+| sql | [A large list for IN makes all its calls, and PostgreSQL only some](bug-a-large-list-for-in-makes-all-its-calls.md) | open |
 | sql | [With the path at one merchant, a search of all schemas left the others out](bug-a-search-from-a-merchant-left-the-others-out.md) | open |
 | sql | [Two merchants' oids can overlap](bug-small-differences-that-give-no-error.md) | open |
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
 | sessions | [A vanished client kept its locks for a quarter of an hour](bug-a-vanished-client-kept-its-locks.md) | open |
 | sessions | [An advisory key cannot be taken in both ways](bug-an-advisory-key-is-taken-in-two-ways.md) | open |
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
-| security | [A merchant's code reached hidden rows by ways that the list of suspects lacked](bug-a-merchants-code-had-ways-that-no-list-named.md) | open |
+| security | [A merchant's code ran unasked in the platform's statements, and kept a hold on its session](bug-a-merchants-code-ran-unasked.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
+| operations | [A copy of a standby's bucket passed for the standby](bug-a-copy-passed-for-its-standby.md) | open |
+| operations | [A database whose merchant had lost its ledger passed for a new one](bug-a-database-without-a-ledger-passed-for-new.md) | open |
+| operations | [Narrow keys hid that a backup's target was its source's bucket](bug-narrow-keys-hid-that-a-backup-was-in-its-source.md) | open |
 | testing | [Finds of the last check that were not traced](bug-untraced-finds-of-the-last-check.md) | open |
 
 ## Fixed bugs
@@ -283,6 +288,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A log's recovery kept a commit without saying that its decision was stored](bug-a-recovered-log-did-not-speak-of-its-decisions.md) | fixed |
 | committing | [COMMIT dropped a function's claim, or gave it too few rows](bug-a-replay-dropped-a-claim.md) | fixed |
 | committing | [A replay skipped rows that nobody had locked](bug-a-replay-skipped-free-rows.md) | fixed |
+| committing | [A rerun after a setval keeps an earlier id](bug-a-rerun-after-a-setval-keeps-an-earlier-id.md) | fixed |
 | committing | [A sealed term stopped large payments for good](bug-a-sealed-term-stops-payments.md) | fixed |
 | committing | [A sealer acted on the only copy of a decision](bug-a-sealer-acted-on-one-copy.md) | fixed |
 | committing | [A sequence was drawn from or set before the lock was held](bug-a-sequence-was-used-before-the-lock.md) | fixed |
@@ -324,8 +330,13 @@ Entries keep the words of their day. The code has since taken the ones that data
 | ownership | [A purge published a snapshot after the one that a handover's lease named](bug-a-purge-outran-a-handover.md) | fixed |
 | ownership | [A database was lost because a damaged one had had its name](bug-a-recreated-database-was-lost-after-damage.md) | fixed |
 | ownership | [After a restart of every node, one node's takeovers starved](bug-a-restart-starved-one-node.md) | fixed |
+| ownership | [An owner that was back in eight seconds had lost its place to cold spares](bug-a-restarted-owner-lost-its-place.md) | fixed |
 | ownership | [A clean shutdown ended the listeners of an idle database](bug-a-shutdown-ends-an-idle-databases-listeners.md) | fixed |
+| ownership | [A wave of moves stopped hundreds of databases together](bug-a-wave-of-moves-stopped-databases-together.md) | fixed |
+| ownership | [Nodes that were added to sixteen all became owners](bug-added-nodes-all-became-owners.md) | fixed |
 | ownership | [A database whose last owner's log was unreadable could not be dropped](bug-an-unreadable-log-could-not-be-fenced.md) | fixed |
+| ownership | [The busiest database arrived without the pages that it was changing](bug-the-busiest-database-arrived-cold.md) | fixed |
+| ownership | [The map strikes off owners until no spare is left, and then keeps the late ones](bug-the-map-strikes-off-every-spare.md) | fixed |
 | failover | [A takeover outlasted its bound, in a seed that did not replay alone](bug-a-change-of-owner-outlasts-its-bound.md) | fixed |
 | failover | [A heartbeat that lands late prolongs a dead node's lease](bug-a-late-heartbeat-prolongs-a-dead-nodes-lease.md) | fixed |
 | failover | [A log on a slow server kept its databases out](bug-a-log-stayed-on-a-slow-server.md) | fixed |
@@ -337,8 +348,10 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [A silent voter stranded a payment after an overload](bug-a-silent-voter-stranded-a-payment.md) | fixed |
 | failover | [A slow node went on sealing a term that was sealed](bug-a-slow-sealer-went-on-alone.md) | fixed |
 | failover | [A node that restarted on a slow path kept its databases out for over 20 s](bug-a-slow-start-was-followed-by-a-whole-stall.md) | fixed |
+| failover | [A node that had stalled took its peer for silent](bug-a-stalled-node-took-its-peer-for-silent.md) | fixed |
 | failover | [A starved node was suspected a turn or two late](bug-a-starved-node-was-suspected-late.md) | fixed |
 | failover | [While the bucket's clock stood still, two vanished nodes kept their databases for two minutes](bug-a-stopped-bucket-clock-kept-dead-nodes.md) | fixed |
+| failover | [A survivor replayed all the dead nodes' changes at once](bug-a-survivor-outgrew-its-memory.md) | fixed |
 | failover | [A node that woke after it was replaced ran abandoned writes](bug-a-woken-node-ran-abandoned-writes.md) | fixed |
 | failover | [A young node thought that its clock raced, and was slow to complain](bug-a-young-node-thought-its-clock-raced.md) | fixed |
 | failover | [An idle observer excused a peer's slow links](bug-an-idle-observer-excused-slow-links.md) | fixed |
@@ -391,7 +404,9 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [One lost pin let a template delete its copy's pages](bug-a-lost-pin-deleted-a-copys-pages.md) | fixed |
 | storage | [A pack closed just before its last members came](bug-a-pack-closed-before-its-last-member.md) | fixed |
 | storage | [A pin outlived its manifest, and a drop lost its stand-in](bug-a-pin-and-a-drop-met-bad-timing.md) | fixed |
+| storage | [A node that was handed databases fetched all their pages at once](bug-a-taker-outgrew-its-memory.md) | fixed |
 | storage | [An idle copy from before the upgrade never got its second pin](bug-an-idle-copy-never-got-its-second-pin.md) | fixed |
+| storage | [Bulk loads held copies of their rows that nothing counted](bug-bulk-loads-held-copies-that-nothing-counted.md) | fixed |
 | storage | [Cold transactions together held any amount of pages](bug-cold-transactions-hold-too-much.md) | fixed |
 | storage | [After DROP and CREATE of one name, `verify` condemned a sound bucket](bug-dropped-pages-counted-as-live.md) | fixed |
 | storage | [A lone COPY ran out of memory before it was large enough to be set aside](bug-lone-copy-outgrew-a-small-node.md) | fixed |
@@ -463,6 +478,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [The fleet's feed left out tables that its publication named](bug-the-fleets-feed-left-out-published-tables.md) | fixed |
 | history | [Two identical polls in one statement both gave the changes](bug-two-identical-polls-gave-the-same-changes.md) | fixed |
 | history | [`verify` passed a copy whose past could not be read](bug-verify-overlooked-a-copys-origin.md) | fixed |
+| sql | [A function that writes was called too seldom beside a user's set](bug-a-call-beside-an-own-set-was-made-too-seldom.md) | fixed |
 | sql | [A cascade fired its partitions' statement triggers](bug-a-cascade-fired-its-partitions-statement-triggers.md) | fixed |
 | sql | [A catalog query for one merchant quietly read another's, and found nothing](bug-a-catalog-filter-read-the-wrong-merchant.md) | fixed |
 | sql | [A change of type ran USING twice, and checked constraints half way](bug-a-change-of-type-ran-using-twice.md) | fixed |
@@ -575,6 +591,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [The catalogs and grants were wrong in some details](bug-the-catalogs-and-grants-are-wrong-in-details.md) | fixed |
 | sql | [The change feed sent an upsert's rows twice](bug-the-feed-sent-an-upsert-twice.md) | fixed |
 | sql | [The oid of a type was looked up in another merchant's catalog](bug-the-oid-of-a-type-was-read-in-another-merchant.md) | fixed |
+| sql | [The catalogs along a path hid overloads and entries without relations](bug-the-path-hid-overloads-and-empty-entries.md) | fixed |
 | sql | [Without its qualifier, a statement was another one](bug-the-scanner-rewrote-statements.md) | fixed |
 | sql | [Names of the system's hid a user's own, and the other way round](bug-the-systems-names-hid-a-users.md) | fixed |
 | sql | [Three slips in the fixes for constants, `lag` and joined names](bug-three-slips-in-the-fixes-for-answers.md) | fixed |
@@ -675,6 +692,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [A grant on a mistyped name waited for the next merchant](bug-a-grant-waited-for-the-next-merchant.md) | fixed |
 | security | [A merchant's view or function could lend a superuser's rights](bug-a-merchant-borrowed-a-superusers-rights.md) | fixed |
 | security | [A merchant learnt names that the platform's statement had brought](bug-a-merchant-learnt-the-platforms-names.md) | fixed |
+| security | [A merchant's code reached hidden rows by ways that the list of suspects lacked](bug-a-merchants-code-had-ways-that-no-list-named.md) | fixed |
 | security | [A merchant's code ran with the platform's rights, and showed it hidden rows](bug-a-merchants-code-ran-with-the-platforms-rights.md) | fixed |
 | security | [A merchant's trigger replaced the platform's cursor](bug-a-merchants-trigger-replaced-the-platforms-cursor.md) | fixed |
 | security | [A role that may read a database could not dump it](bug-a-reader-could-not-dump.md) | fixed |
@@ -736,7 +754,9 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [After a change of key, `ship` neither shipped nor exited](bug-a-shipper-never-learnt-a-new-key.md) | fixed |
 | operations | [A standby gave old answers with no error](bug-a-standby-answered-from-before-its-mark.md) | fixed |
 | operations | [A standby kept a retention that its primary had taken back](bug-a-standby-kept-a-retention-that-was-taken-back.md) | fixed |
+| operations | [An export renamed tables and columns that have capitals](bug-an-export-renamed-tables-and-columns.md) | fixed |
 | operations | [An exported partitioned table was empty](bug-an-exported-partitioned-table-was-empty.md) | fixed |
+| operations | [An interrupted promotion shut the other standbys out](bug-an-interrupted-promotion-shut-the-others-out.md) | fixed |
 | operations | [The billing example reported "insufficient funds" for an invoice that was then paid](bug-billing-example-forgets-a-doubt.md) | fixed |
 | operations | [One damaged database stopped `query`, `migrate` and `backup` for every merchant](bug-damaged-database-stops-the-tools.md) | fixed |
 | operations | [`import` left a function's path behind, and refreshed views in UTC](bug-import-changed-a-path-and-a-zone.md) | fixed |
@@ -754,14 +774,15 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [`migrate` exited with 0 although a database lacked a file](bug-migrate-misses-a-replaced-database.md) | fixed |
 | operations | [`migrate` ran the Down half of a file](bug-migrate-ran-the-down-half.md) | fixed |
 | operations | [`migrate` refused a folder that 0.1.0 had applied](bug-migrate-refused-an-applied-folder.md) | fixed |
-| operations | [Narrow keys hid that a backup's target was its source's bucket](bug-narrow-keys-hid-that-a-backup-was-in-its-source.md) | fixed |
 | operations | [Nodes of 0.1.0 and later ones stopped each other](bug-nodes-of-two-builds-stopped-each-other.md) | fixed |
 | operations | [One damaged database stopped the whole standby](bug-one-damaged-database-stopped-the-standby.md) | fixed |
 | operations | [After a forced promotion the old primary took writes without end](bug-only-ship-fenced-the-old-primary.md) | fixed |
+| operations | [Only the first node in line tried to fence an old primary](bug-only-the-first-node-fenced.md) | fixed |
 | operations | [`migrate` and `query` did not wait for a cluster that was away when they started](bug-patience-began-after-the-first-login.md) | fixed |
 | operations | [`query` read another table than the statement meant in its database](bug-query-reads-another-table.md) | fixed |
 | operations | [After a forced promotion, consumers skipped commits or kept lost ones](bug-slots-went-on-after-a-forced-promotion.md) | fixed |
 | operations | [A new cluster key ended backups to the old target](bug-small-faults-of-the-tools-and-connectors.md) | fixed |
+| operations | [Two standbys of one name were both promoted](bug-standbys-of-one-name-were-both-promoted.md) | fixed |
 | operations | [pg_stat_statements dropped most calls](bug-statement-counts-were-short.md) | fixed |
 | operations | [`migrate --status` compared the table that `import` leaves](bug-status-compared-what-import-leaves.md) | fixed |
 | operations | [The quickstart failed if it was followed in order](bug-the-quickstart-failed-in-order.md) | fixed |
@@ -809,6 +830,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [Debezium's incremental snapshot ends with its connection](bug-debeziums-snapshot-ends-with-its-connection.md) | done |
 | security | [A feed's backlog is judged by the row security of its time](a-feeds-backlog-and-row-security.md) | done |
 | security | [The check of rights, streams and sorted loads](the-check-of-rights-and-streams.md) | done |
+| speed | [Whether one late database still takes the clients' pool](a-late-database-and-the-pool.md) | done |
 | speed | [Batches, merged writes, patches and GETs, beside 0.2.0](batches-merges-and-gets-beside-the-release.md) | done |
 | speed | [Benchmarks of earlier builds](earlier-benchmarks.md) | done |
 | speed | [Figures of earlier builds](figures-of-earlier-builds.md) | done |

@@ -1,6 +1,10 @@
 # Data far beyond all caches gets owners for what is used again
 
-Kind: decision. Area: ownership. Status: current.
+Kind: decision. Area: ownership. Status: replaced.
+
+**This was built in eb25d7e7, and taken out again.** On 64 real nodes with stalls added, sixteen owners of four threads were 55% busy, so one that lost half its time was saturated.
+Payments' p99 was 7 s where the map added owners under that load, and 16 s where it did not, against 1.2 s for the earlier build on forty. Where moves are cold, the room must be there beforehand.
+So data asks for forty again, and **the bill of $70 is missed.** Nodes with more threads could do with fewer, but the map cannot know what a load will need before it comes.
 
 **The problem.** [The full size](where-the-time-goes.md) cost $137 an hour, of a goal of $70, because its data asked for 40 owners. A busy log is 170 PUTs a second, or $3 an hour.
 The 4 TB are about 1,200 caches of 4 GiB. Sixteen owners hold 1.3% of them and forty 3.3%, and old invoices are read evenly. So 24 more owners cost $73 an hour, and spared one such read in fifty a trip to the bucket.

@@ -236,10 +236,6 @@ impl Handler for Incarnation {
             Notice::Opened(term) => self.sequencing.hear_of_successor(term),
             Notice::Alive(node) => self.members.hear_stand_in(node),
             Notice::Workload(node, report) => self.mapper.hear(node, report),
-            Notice::WorkloadAndReuse(node, mut report, reuse) => {
-                Arc::make_mut(&mut report).workload.reuse = reuse;
-                self.mapper.hear(node, report);
-            }
             Notice::Leased(lease) => self.shards.groups.expect(*lease),
             Notice::Succeed(term) => self.sequencing.succeed(term),
             Notice::Succeeded(term) => self.sequencing.hear_of_planned(term),

@@ -48,7 +48,6 @@ mod pin;
 mod prefetch;
 mod publish;
 mod purge;
-mod reuse;
 mod rowids;
 mod rows;
 mod shipping;

@@ -394,9 +394,6 @@ impl Snapshot {
         }
         if urgency == Urgency::Guess {
             inline.clear();
-        } else if !framed.is_empty() {
-            let (store, loaded) = (&self.shelf.store, framed.iter().map(|&(.., number)| number));
-            store.reuse.note(&self.shelf.prefix, loaded, store.cached_pages_at_most(), store.host.now());
         }
         let is_read_singly = |run: &Run| {
             urgency != Urgency::Guess

@@ -37,7 +37,6 @@ use crate::{
     pack::Address,
     page::PAGE_FOOTPRINT,
     prefetch::Prefetcher,
-    reuse::Reuse,
 };
 
 /// Threads that may be reading whole frames from the disk, writing it, and compressing. Each thread keeps megabytes of
@@ -182,7 +181,6 @@ pub struct PageStore {
     /// The same for those that have missed only a few times.
     pub(crate) looked_up: Arc<Semaphore>,
     pub(crate) prefetcher: Prefetcher,
-    pub(crate) reuse: Reuse,
     pub(crate) folder: Option<PathBuf>,
     disk: Option<Arc<Disk>>,
     disk_backlog: Arc<Semaphore>,
@@ -238,7 +236,6 @@ impl PageStore {
             held: Arc::new(Semaphore::new((2 * read_ahead_pages).max(fetch::MAX_HELD_PAGES))),
             looked_up: Arc::new(Semaphore::new(read_ahead_pages.max(LEAST_LOOKED_UP_PAGES))),
             prefetcher: Prefetcher::new((config.memory_bytes / 4).min(MOST_DISK_BACKLOG / 2)),
-            reuse: Reuse::default(),
             folder,
             disk,
             disk_backlog: Arc::new(Semaphore::new(
@@ -281,11 +278,6 @@ impl PageStore {
     pub fn cached_pages_at_most(&self) -> u64 {
         let disk_bytes = self.disk.as_ref().and_then(|disk| disk.capacity_bytes()).unwrap_or(0);
         self.full_capacity.max(disk_bytes) / PAGE_FOOTPRINT as u64
-    }
-
-    /// About how many have been loaded into memory more than once in the last hour.
-    pub fn reused_pages(&self) -> u64 {
-        self.reuse.pages(self.cached_pages_at_most(), self.host.now())
     }
 
     pub fn pages_in_memory_at_most(&self) -> u64 {

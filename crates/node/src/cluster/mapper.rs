@@ -68,11 +68,7 @@ impl Mapper {
             return;
         }
         if let Some(writer) = self.members.roster().first_in_line(|_| true).filter(|&it| it != self.me) {
-            let notice = match bucket::format::active() {
-                ..15 => Notice::Workload(self.me, report),
-                _ => Notice::WorkloadAndReuse(self.me, report.clone(), report.workload.reuse),
-            };
-            self.peers.tell(writer, notice);
+            self.peers.tell(writer, Notice::Workload(self.me, report));
         }
         self.has_reported.notify_one();
     }

@@ -476,8 +476,6 @@ pub enum Notice {
     Succeeded(Term),
     /// The lease that a handover has just stored for us. From format 14.
     Leased(Box<protocol::Directory>),
-    /// As `Workload`, with its `reuse`. From format 15.
-    WorkloadAndReuse(IncarnationId, Arc<Report>, Option<u16>),
     /// The first in line cannot reach a standby's bucket, or its primary's. From format 15.
     LookAtOtherRegions,
 }

@@ -27,9 +27,6 @@ pub struct Workload {
     pub busy: u16,
     /// Of its largest cache, what its open databases would take.
     pub fullness: u16,
-    /// And what it keeps loading again. It is sent beside the rest, from format 15.
-    #[serde(skip)]
-    pub reuse: Option<u16>,
     /// The transactions a second that its databases serve.
     pub rate: u32,
     /// How many groups it holds, and how many of those are in use and have another home.

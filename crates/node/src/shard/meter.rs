@@ -108,13 +108,10 @@ impl Meter {
             lock_rate: it.lock_rate,
         }));
         let is_leaving = |it: &&GroupLoad| roster.home_of(it.id, |_| true) != Some(self.me);
-        let of_cache =
-            |pages| (100.0 * pages as f32 / self.pages.cached_pages_at_most().max(1) as f32) as u16;
         let workload = Workload {
             load: groups.iter().map(|it| it.load).sum::<f32>() as u16,
             busy: busy as u16,
-            fullness: of_cache(open_pages),
-            reuse: Some(of_cache(self.pages.reused_pages().min(open_pages))),
+            fullness: (100.0 * open_pages as f32 / self.pages.cached_pages_at_most().max(1) as f32) as u16,
             rate: rate as u32,
             groups: self.shards.groups.held().len() as u16,
             leaving: groups.iter().filter(is_leaving).count() as u16,

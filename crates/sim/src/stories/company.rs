@@ -11,7 +11,7 @@ use super::{
     moments::{add, check, table},
     payments::Payment,
 };
-use crate::{Cluster, Halt, Harm, Point, Verb, cluster::list, millis, secs};
+use crate::{Cluster, Halt, Harm, Point, Setup, Verb, cluster::list, millis, secs};
 
 const DATABASES: u32 = 5;
 
@@ -125,6 +125,12 @@ pub async fn a_crowd_pays_from_nearly_empty_accounts(cluster: &Cluster) -> Step 
     try_join_all((0..48).map(pay)).await?;
     let aborts = cluster.cascaded_aborts() - before;
     check(aborts == 0, || format!("{aborts} payments followed an abort"))
+}
+
+/// The usual clients would send the slow node transactions that it must coordinate, since it has their last lock.
+pub fn prepare_to_time(setup: &mut Setup) {
+    super::trio_of_owners(setup);
+    setup.shape.clients = 0;
 }
 
 /// If its node coordinated, a write to the other database would wait for six of them.

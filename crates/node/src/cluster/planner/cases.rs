@@ -18,8 +18,6 @@ struct Fleet {
     /// In percent of one node. These are shared evenly among whoever owns.
     load: usize,
     data: usize,
-    /// How much of it is used again, if the nodes say.
-    reuse: Option<usize>,
     /// Each group's load, which goes to its home. A percent is 100 transactions a second.
     groups: Vec<f32>,
     /// By what share of itself each one's load varies from second to second.
@@ -117,7 +115,6 @@ impl Fleet {
                 load,
                 busy: load,
                 fullness,
-                reuse: self.reuse.map(share),
                 rate,
                 groups: share(4096),
                 leaving: 0,
@@ -210,19 +207,6 @@ fn data_that_outgrows_the_caches_gets_more_owners_up_to_forty() {
     assert_eq!((fleet.run(3), fleet.maps[1].clone()), (30, Reason::Full(112)));
     fleet.data = 100_000;
     assert_eq!((fleet.run(1300), fleet.maps.len()), (40, 3));
-}
-
-/// The first is 4 TB over caches of 4 GiB.
-#[test]
-fn data_far_beyond_all_caches_gets_owners_for_what_is_used_again() {
-    let mut fleet = Fleet { load: 16 * 45, is_large: true, reuse: Some(400), ..Fleet::of(200) };
-    fleet.run(1);
-    fleet.data = 120_000;
-    assert_eq!((fleet.run(1300), fleet.maps.len()), (16, 1));
-    fleet.reuse = Some(1760);
-    assert_eq!(fleet.run(3), 30);
-    (fleet.data, fleet.reuse) = (3000, Some(0));
-    assert_eq!(fleet.run(3), 40);
 }
 
 #[test]
@@ -355,11 +339,11 @@ fn a_cluster_that_has_data_gives_up_its_owners_slowly() {
 }
 
 #[test]
-fn databases_that_open_before_the_first_map_make_no_more_owners() {
-    let mut fleet = Fleet { data: 3000, is_large: true, reuse: Some(0), ..Fleet::of(64) };
-    assert_eq!(fleet.run(1), 16);
+fn databases_that_open_before_the_first_map_make_only_the_owners_that_they_need() {
+    let mut fleet = Fleet { data: 3000, is_large: true, ..Fleet::of(64) };
+    assert_eq!(fleet.run(1), 40);
     fleet.data = 25_000;
-    assert_eq!(fleet.run(100), 16);
+    assert_eq!((fleet.run(100), fleet.maps.len()), (40, 1));
 }
 
 #[test]

@@ -94,7 +94,7 @@ pub fn resize(survey: Survey, totals: Totals, trend: &Trend, rules: Rules) -> Op
         (totals.has_all || trend.mapped_for >= RESTS).then_some(())?;
         // After an upgrade there are warm caches to leave, a little at a time. After a start, databases are still being opened.
         let stay = if rules.is_upgraded && totals.fullness > 100 { kept.len() } else { 0 };
-        (for_load(totals).max(rules.first_owners).max(stay), Reason::First)
+        (needed(totals).max(rules.first_owners).max(stay), Reason::First)
     } else if let Some(reason) = pressure(totals).filter(has_lasted) {
         // Without a list, every node owns already.
         (needed(totals).max(named?.len() - away.len()), reason)

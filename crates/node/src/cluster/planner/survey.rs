@@ -9,9 +9,6 @@ use crate::rpc::workload::{Report, Workload};
 /// Data alone adds no owners beyond these. Each writes a log, which costs more than the misses that its cache would save,
 /// and thin logs keep payments waiting.
 const MOST_FOR_DATA: usize = 40;
-/// If even those would hold under half of the data, most lookups that stray over it wait for the bucket however many own.
-/// Its size then asks only for so many, and what is used again decides the rest.
-const FOR_DATA_BEYOND_CACHES: usize = 16;
 
 /// A node that could own.
 #[derive(Clone, Debug)]
@@ -85,7 +82,6 @@ pub struct Totals {
     pub load: usize,
     pub busy: usize,
     pub fullness: usize,
-    reuse: usize,
     pub has_all: bool,
     /// Whether most would leave their groups to cold caches.
     pub is_cold: bool,
@@ -107,7 +103,6 @@ impl Totals {
         let coming = |share: fn(Workload) -> u16| {
             spares.clone().map(|(_, it)| usize::from(share(it.workload))).sum::<usize>()
         };
-        let reuse = |it: Workload| it.reuse.unwrap_or(it.fullness);
         Some(Self {
             owners: count,
             away,
@@ -115,7 +110,6 @@ impl Totals {
             load: sum(|it| it.load.min(100)) + coming(|it| it.load.min(100)),
             busy: sum(|it| it.busy.max(it.load)),
             fullness: sum(|it| it.fullness) + coming(|it| it.fullness),
-            reuse: sum(reuse) + coming(reuse),
             has_all: known == count,
             is_cold: 2 * survey.cold_owners().count() > known,
         })
@@ -124,11 +118,7 @@ impl Totals {
     /// How many owners would be this `percent` full, as far as that is a reason to have more. A cold spare is no substitute for
     /// the cache of one that is away.
     pub fn owners_for_data(self, percent: usize) -> usize {
-        let owners = match self.fullness > 2 * 100 * MOST_FOR_DATA {
-            true => self.reuse.div_ceil(percent).max(FOR_DATA_BEYOND_CACHES),
-            false => self.fullness.div_ceil(percent),
-        };
-        owners.min(MOST_FOR_DATA).saturating_sub(self.away)
+        self.fullness.div_ceil(percent).min(MOST_FOR_DATA).saturating_sub(self.away)
     }
 
     pub fn mean(self, sum: usize) -> u16 {
