@@ -383,7 +383,11 @@ impl Participant {
         let (newest, mut rerun) = (held.shard.state.lock().history.tip(), None);
         if newest.version < held.executed.tip.version || has_been_passed {
             let shard = held.shard.clone();
-            let warn = |_: &_| has_been_passed.then(|| shard.caution.raise(self.host.now())).unwrap_or(());
+            let warn = |_: &_| {
+                if has_been_passed {
+                    shard.caution.raise(self.host.now());
+                }
+            };
             rerun = Some(Box::pin(self.run_again(&mut held, newest)).await.inspect_err(warn)?);
         }
         if has_been_passed && !held.executed.ran.image.as_ref().is_some_and(company::is_fit) {
