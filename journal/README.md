@@ -41,6 +41,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [Answers need a proof, and `pg_database` joins the order](proven-answers.md) | current |
 | committing | [A prepare leaves a thin log early, and a log spaces out behind a slow PUT](sending-prepares-early.md) | current |
 | committing | [A shared database is read where the client is, and checked where the write is](shared-databases.md) | current |
+| committing | [Payments share their first lock, and make two hops fewer](sharing-a-first-lock.md) | current |
 | committing | [A joint snapshot asks the sequencer, and takes no lock](snapshots-without-locks.md) | current |
 | committing | [Splitting the node into parts](splitting-the-node.md) | current |
 | committing | [All brief waiters pass after a first lock, and what would lift its ceiling](the-ceiling-of-first-locks.md) | current |

@@ -2,6 +2,8 @@
 
 Kind: decision. Area: committing. Status: current.
 
+Payments now [share that lock](sharing-a-first-lock.md). What follows still holds for those that cannot.
+
 **The problem.** A payment holds its first lock for a round trip. On sixteen machines at 180,000 tx/s, payments took 422 ms to get their locks, against 17 at 120,000, and their votes and decisions hardly grew.
 
 ## Where it jams
