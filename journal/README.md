@@ -871,6 +871,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | testing | [A second reading of the tests that changed with the fixes of outages](second-reading-outages-and-spares.md) | done |
 | testing | [A second reading of reruns, and of how a node is shared](second-reading-reruns-and-sharing.md) | done |
 | testing | [A second reading of the fixes for sessions](second-reading-sessions.md) | done |
+| testing | [A second reading of the tests that changed with shared locks and priced moves](second-reading-shared-locks-and-cold-moves.md) | done |
 | testing | [A second reading of the tests for sick nodes and restarts](second-reading-sick-nodes-and-restarts.md) | done |
 | testing | [A second reading of the fixes for lost, damaged and stray objects](second-reading-storage.md) | done |
 | testing | [A second reading of the last changes after format 11](second-reading-the-last-test-changes.md) | done |

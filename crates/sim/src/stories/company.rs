@@ -11,7 +11,7 @@ use super::{
     moments::{add, check, table},
     payments::Payment,
 };
-use crate::{Cluster, Halt, Harm, Point, Setup, Verb, cluster::list, millis, secs};
+use crate::{Cluster, Halt, Harm, Point, Verb, cluster::list, millis, secs};
 
 const DATABASES: u32 = 5;
 
@@ -127,18 +127,16 @@ pub async fn a_crowd_pays_from_nearly_empty_accounts(cluster: &Cluster) -> Step 
     check(aborts == 0, || format!("{aborts} payments followed an abort"))
 }
 
-/// The usual clients would send the slow node transactions that it must coordinate, since it has their last lock.
-pub fn prepare_to_time(setup: &mut Setup) {
-    super::trio_of_owners(setup);
-    setup.shape.clients = 0;
-}
-
-/// If its node coordinated, a write to the other database would wait for six of them.
+/// If its node coordinated, a write to the other database would wait for four of them or more, and for the bucket.
 pub async fn a_slow_payer_holds_a_busy_database_for_two_hops(cluster: &Cluster) -> Step {
     const HOP: std::time::Duration = millis(150);
     let Payment { near, far, coordinator: slow, participant: healthy } = Payment::cast(cluster)?;
-    let pay = async || cluster.run(healthy, &[near, far].map(list).map(Action::Append)).await;
-    pay().await;
+    cluster.create_counters().await?;
+    // A login may have to ask the slow node for the roles, which is no part of the wait that we time.
+    let log_in = async || cluster.log_in(healthy).await.map_err(|_| Halt::Astray);
+    let (mut payer, mut writer) = (log_in().await?, log_in().await?);
+    let payment = add(near, -1) + &add(far, 1);
+    payer.query(&payment).await.map_err(|_| Halt::Astray)?;
     (cluster.sequencer()? != slow).then_some(()).ok_or(Halt::Astray)?;
     let _harm = cluster.harm(Harm::Links(slow));
     cluster.machines().for_each(|peer| cluster.wires.set_link_lag(slow, peer, HOP));
@@ -147,13 +145,13 @@ pub async fn a_slow_payer_holds_a_busy_database_for_two_hops(cluster: &Cluster) 
     let write = async {
         while !is_over.get() {
             let began = cluster.world.now();
-            cluster.serves(healthy, far).await;
+            let _ = writer.query(&add(far, 0)).await;
             longest.update(|longest| longest.max(cluster.world.now() - began));
         }
     };
-    join!(write, async { (pay().await, is_over.set(true)) });
+    join!(write, async { (payer.query(&payment).await, is_over.set(true)) });
     let has_stayed = cluster.owner(near) == Some(slow);
     cluster.machines().for_each(|peer| cluster.wires.set_link_lag(slow, peer, secs(0)));
     has_stayed.then_some(()).ok_or(Halt::Astray)?;
-    within(5 * HOP, longest.get())
+    within(4 * HOP, longest.get())
 }

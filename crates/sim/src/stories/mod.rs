@@ -506,7 +506,7 @@ pub static STORIES: &[Story] = &stories![
     moments::moments_are_read_while_payments_cross in moments::prepare,
     company::a_crowd_pays_over_uneven_links in moments::prepare,
     company::a_crowd_pays_from_nearly_empty_accounts in moments::prepare,
-    company::a_slow_payer_holds_a_busy_database_for_two_hops in company::prepare_to_time,
+    company::a_slow_payer_holds_a_busy_database_for_two_hops in trio_of_owners,
     company::a_stamp_is_lost_with_its_connection in trio_of_owners,
     moments::now_divides_the_writes_of_a_pool in moments::prepare,
     moments::the_time_is_asked_as_the_fastest_node_fails in moments::prepare,
