@@ -592,7 +592,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [The catalogs and grants were wrong in some details](bug-the-catalogs-and-grants-are-wrong-in-details.md) | fixed |
 | sql | [The change feed sent an upsert's rows twice](bug-the-feed-sent-an-upsert-twice.md) | fixed |
 | sql | [The oid of a type was looked up in another merchant's catalog](bug-the-oid-of-a-type-was-read-in-another-merchant.md) | fixed |
-| sql | [The catalogs along a path hid overloads and entries without relations](bug-the-path-hid-overloads-and-empty-entries.md) | fixed |
 | sql | [Without its qualifier, a statement was another one](bug-the-scanner-rewrote-statements.md) | fixed |
 | sql | [Names of the system's hid a user's own, and the other way round](bug-the-systems-names-hid-a-users.md) | fixed |
 | sql | [Three slips in the fixes for constants, `lag` and joined names](bug-three-slips-in-the-fixes-for-answers.md) | fixed |
@@ -889,6 +888,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | testing | [A check of groups, the judge, row locks and stored code](the-check-of-groups-the-judge-and-locks.md) | done |
 | testing | [A check of import, partitions, procedures and the scheduler](the-check-of-import-partitions-and-the-scheduler.md) | done |
 | testing | [The check of packs, the change feed and upgrades](the-check-of-packs-the-feed-and-upgrades.md) | done |
+| testing | [The check of shared locks, a merchant's code and a standby's successor](the-check-of-shared-locks-rights-and-successors.md) | done |
 | testing | [The check of stored code's session, damaged packs and the one deadline](the-check-of-stored-code-and-damaged-packs.md) | done |
 | testing | [The check of upgrades, wrong clocks and foreign keys](the-check-of-upgrades-clocks-and-foreign-keys.md) | done |
 | testing | [The last check](the-last-check.md) | done |

@@ -24,4 +24,5 @@ Stored code cannot be sent elsewhere, so there such a test is refused under a pa
 **Cost.** One more read of each later database, for these queries and under such a path only, and three steps for a list of two databases. A count or a LIMIT over several now gets 0A000. So does SQLAlchemy's `reflect()` without a schema,
 which goes on to ask for both databases' oids at once.
 
-[Other forms](bug-a-hidden-table-was-printed-without-its-schema.md) were mended later, and [three more](bug-the-path-hid-overloads-and-empty-entries.md) after those.
+**Still wrong.** The listings hold only names, so `pg_function_is_visible` hides a function behind an earlier one with other arguments. It does so among one database's schemas too. The test is `known_bug_a_function_hides_one_with_other_arguments_later_on_the_path`.
+A later database with no relation is never asked, so `pg_namespace WHERE nspname = ANY (current_schemas(false))` leaves it out. And a statement that writes is not told the earlier entries' names, so a `regclass` that it prints may lack its schema. [Other forms were mended](bug-a-hidden-table-was-printed-without-its-schema.md).

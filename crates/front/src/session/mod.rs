@@ -762,9 +762,6 @@ impl<'a, B: Backend> Session<'a, B> {
                             return self.send_shares(shares, statement, query, reply).boxed().await;
                         }
                     };
-                } else if query.names.catalog && !self.sees_schemas() && !is_aimed && query.may_print_names()
-                {
-                    Box::pin(self.follow_path(query, &mut statement, database.clone(), true)).await?;
                 }
                 if statement.naming.leads == sql::Leads::Onward && query.may_excuse_absence() {
                     self.supply_later_names(&database, &mut statement).boxed().await?;

@@ -15,35 +15,24 @@ pub enum Kind {
     Relation,
     Type,
     Function,
-    /// A function's name, and then its arguments' types in brackets. It hides only one that has the same.
-    Signature,
-    /// The entry itself, if it exists.
-    Schema,
 }
 
 impl Kind {
-    pub const ALL: [Self; 5] = [Self::Relation, Self::Type, Self::Function, Self::Signature, Self::Schema];
-    const OBJECTS: [Self; 3] = [Self::Relation, Self::Type, Self::Function];
+    pub const ALL: [Self; 3] = [Self::Relation, Self::Type, Self::Function];
 }
 
 /// The names in the schemas `public` of some databases.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Listing([BTreeSet<String>; Kind::ALL.len()]);
+pub struct Listing([BTreeSet<String>; 3]);
 
 impl Listing {
     /// Its parameter is what the client calls that schema.
     pub fn query(kinds: &[Kind]) -> String {
         let arm = |&kind: &Kind| {
-            let (table, name, schema) = match kind {
-                Kind::Relation => ("class", "relname", "relnamespace"),
-                Kind::Type => ("type", "typname", "typnamespace"),
-                Kind::Function => ("proc", "proname", "pronamespace"),
-                Kind::Signature => ("proc", "proname || '(' || proargtypes::text || ')'", "pronamespace"),
-                Kind::Schema => ("namespace", "nspname", "oid"),
-            };
+            let (table, prefix) = [("class", "rel"), ("type", "typ"), ("proc", "pro")][kind as usize];
             format!(
-                "SELECT {}, ({name})::text FROM pg_catalog.pg_{table} \
-                 WHERE {schema} = (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = $1)",
+                "SELECT {}, {prefix}name FROM pg_catalog.pg_{table} \
+                 WHERE {prefix}namespace = (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = $1)",
                 kind as usize
             )
         };
@@ -71,24 +60,6 @@ impl Listing {
         &self.0[kind as usize]
     }
 
-    /// Whether a function of an earlier entry, with this listing, hides that one. No two databases share a type of their own.
-    pub(crate) fn hides(&self, signature: &str) -> bool {
-        let types = signature.trim_end_matches(')').rsplit('(').next().unwrap_or_default();
-        let is_built_in =
-            |oid: &str| oid.parse().is_ok_and(|oid| catalog::postgres::type_name(oid).is_some());
-        self.has(Kind::Signature, signature) && types.split_whitespace().all(is_built_in)
-    }
-
-    /// Whether it has something of this name that is not hidden by the `earlier` entries.
-    pub(super) fn shows(&self, kind: Kind, name: &str, earlier: &Self) -> bool {
-        if kind != Kind::Function {
-            return self.has(kind, name) && !earlier.has(kind, name);
-        }
-        let start = format!("{name}(");
-        let overloads = self.names(Kind::Signature).range(start.clone()..);
-        overloads.take_while(|it| it.starts_with(&start)).any(|it| !earlier.hides(it))
-    }
-
     pub(crate) fn has(&self, kind: Kind, name: &str) -> bool {
         self.names(kind).contains(name)
     }
@@ -109,7 +80,7 @@ impl Neighbours {
     }
 
     pub(crate) fn surely_lack(&self, name: &str) -> bool {
-        self.later.as_ref().is_some_and(|later| !Kind::OBJECTS.iter().any(|&kind| later.has(kind, name)))
+        self.later.as_ref().is_some_and(|later| !Kind::ALL.iter().any(|&kind| later.has(kind, name)))
     }
 
     pub(crate) fn size_in_bytes(&self) -> usize {

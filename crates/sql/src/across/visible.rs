@@ -92,7 +92,7 @@ impl Query {
         ];
         let prints =
             |word: &str| STARTS.iter().any(|it| word.starts_with(it)) || word.ends_with("_is_visible");
-        self.words().any(|word| prints(&word.to_ascii_lowercase()))
+        self.effect == crate::Effect::Read && self.words().any(|word| prints(&word.to_ascii_lowercase()))
     }
 }
 
@@ -115,26 +115,6 @@ fn compares_schemas(condition: &Expr) -> bool {
     let is_it = |call: &ast::Function| Call::of(call).is_ok_and(|it| it.name == SCHEMAS);
     condition.has(|part| matches!(part, Met::Expr(Expr::Function(call)) if is_it(call)))
         && !condition.has(|part| matches!(part, Met::Factor(ast::TableFactor::Table { args: None, .. })))
-}
-
-/// What a database must have, for a SELECT that compares schemas to get a row from it. An outer join needs nothing of its table.
-fn kind_listed(select: &ast::Select) -> Kind {
-    let kind_of = |factor: &ast::TableFactor| {
-        let ast::TableFactor::Table { name, args: None, .. } = factor else { return None };
-        Some(match &*syntax::object_name(name).ok()?.name {
-            "pg_namespace" | "schemata" => Kind::Schema,
-            "pg_proc" | "routines" | "parameters" => Kind::Function,
-            "pg_type" | "pg_enum" | "domains" => Kind::Type,
-            _ => Kind::Relation,
-        })
-    };
-    let needed = select.from.iter().flat_map(|it| {
-        it.joins.iter().filter(|join| !sides(join).0).map(|join| &join.relation).chain([&it.relation])
-    });
-    // A relation has a type, and functions are listed with theirs.
-    let kinds = Vec::from_iter(needed.filter_map(kind_of));
-    let order = [Kind::Function, Kind::Relation, Kind::Type, Kind::Schema];
-    order.into_iter().find(|it| kinds.contains(it)).unwrap_or(Kind::Relation)
 }
 
 fn is_test(name: &str) -> bool {
@@ -227,7 +207,7 @@ impl Reader<'_> {
 
     /// For a test of the relation that has this alias, or with `None` for one of schemas.
     fn sought(&self, select: &ast::Select, tested: Option<(Kind, Option<String>)>) -> Option<Sought> {
-        let any = tested.as_ref().map_or_else(|| kind_listed(select), |it| it.0);
+        let any = tested.as_ref().map_or(Kind::Relation, |it| it.0);
         let mut sought = Sought { kind: any, names: None, is_first_only: tested.is_some() };
         for (compared, names) in
             select.selection.iter().flat_map(conjuncts).filter_map(|it| self.compared(it))
@@ -351,17 +331,14 @@ impl Sight {
 
     /// Those whose names matter to it.
     pub fn kinds(&self) -> Vec<Kind> {
-        let is_sought = |kind| self.sought.iter().any(|it| it.kind == kind);
-        let matters = |&kind: &Kind| is_sought(kind) || kind == Kind::Signature && is_sought(Kind::Function);
-        Kind::ALL.into_iter().filter(matters).collect()
+        Vec::from_iter(Kind::ALL.into_iter().filter(|&kind| self.sought.iter().any(|it| it.kind == kind)))
     }
 
     /// Whether a database with these names may give it a row, after entries that have the `earlier` ones.
     pub fn may_see(&self, own: &Listing, earlier: &Listing) -> bool {
         self.sought.iter().any(|Sought { kind, names, is_first_only }| {
-            let is_seen = |name: &String| {
-                if *is_first_only { own.shows(*kind, name, earlier) } else { own.has(*kind, name) }
-            };
+            let is_seen =
+                |name: &String| own.has(*kind, name) && !(*is_first_only && earlier.has(*kind, name));
             names.as_ref().map_or_else(|| own.names(*kind).iter().any(is_seen), |it| it.iter().any(is_seen))
         })
     }

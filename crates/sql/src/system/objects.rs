@@ -51,22 +51,6 @@ impl Context {
         }
     }
 
-    /// Only a function with the same arguments hides it.
-    fn is_function_visible(&self, object: &Defined) -> bool {
-        let types = |it: &Defined| {
-            it.as_function().map(|own| Vec::from_iter(own.parameters.iter().map(|it| it.declared.oid())))
-        };
-        let own = types(object).unwrap_or_default();
-        let signature =
-            format!("{}({})", object.name, Vec::from_iter(own.iter().map(Id::to_string)).join(" "));
-        let namesakes = self.catalog.callables(&Name::plain(&object.name), self.visible_schemas());
-        namesakes
-            .into_iter()
-            .find(|it| types(it).as_ref() == Some(&own))
-            .is_some_and(|first| first.id == object.id)
-            && !self.sender.neighbours().is_some_and(|it| it.earlier.hides(&signature))
-    }
-
     /// `None` for one of PostgreSQL's own.
     pub fn own_type_name(&self, declared: Declared) -> Option<String> {
         let name = match declared.ty.relation() {
@@ -694,11 +678,9 @@ pub const BUILTINS: &[Builtin] = &[
     }),
     define("pg_get_function_sqlbody", &[Oid], Text, |_, _| Ok(Value::Null)),
     define("pg_function_is_visible", &[Oid], Type::Bool, |context, oid| {
+        let is_visible = |object: &Defined| context.object_name(object, &object.name) == quote(&object.name);
         let own = context.catalog.object(id(oid)).filter(|object| object.as_function().is_some());
-        Ok(own
-            .map(|it| context.is_function_visible(it))
-            .or_else(|| postgres::has("pg_proc", id(oid)).then_some(true))
-            .datum())
+        Ok(own.map(is_visible).or_else(|| postgres::has("pg_proc", id(oid)).then_some(true)).datum())
     }),
     define("pg_type_is_visible", &[Oid], Type::Bool, |context, oid| {
         let own =

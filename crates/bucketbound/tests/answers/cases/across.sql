@@ -144,19 +144,6 @@ SELECT 'yonder.twice'::regclass::text, pg_table_is_visible('yonder.twice'::regcl
   EXISTS (SELECT FROM pg_tables WHERE tablename = 'bills' AND schemaname = current_schema)
 ? SELECT n FROM unnest(ARRAY['bills', 'areas', 'absent']) n LEFT JOIN pg_class c ON relname = n AND pg_table_is_visible(c.oid) WHERE c.oid IS NULL
 ? SELECT relname FROM pg_class WHERE relname = 'twice' AND NOT pg_table_is_visible(oid)
--- A function hides only one with the same arguments.
-CREATE FUNCTION near.toll(text) RETURNS int LANGUAGE sql AS 'SELECT 1'; CREATE FUNCTION yonder.toll(text) RETURNS int LANGUAGE sql AS 'SELECT 2';
-  CREATE FUNCTION yonder.toll(int, bool) RETURNS int LANGUAGE sql AS 'SELECT 3'; CREATE FUNCTION farther.toll(text) RETURNS int LANGUAGE sql AS 'SELECT 4';
-  CREATE FUNCTION bare.duty(int) RETURNS int LANGUAGE sql AS 'SELECT 7'; CREATE FUNCTION farther.duty(int) RETURNS int LANGUAGE sql AS 'SELECT 8'
-SELECT prosrc FROM pg_proc WHERE proname IN ('toll', 'duty') AND pg_function_is_visible(oid) ORDER BY 1
-SELECT count(*) FROM pg_proc WHERE proname = 'duty' AND pg_function_is_visible(oid)
--- An entry that has no relation.
-SELECT nspname FROM pg_namespace WHERE nspname = ANY (current_schemas(false)) ORDER BY 1
-SELECT prosrc FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE nspname = ANY (current_schemas(false)) ORDER BY 1
--- A write and a definition print a hidden name with its schema too.
-CREATE TABLE yonder.printed AS SELECT 'yonder.twice'::regclass::text AS name
-INSERT INTO yonder.printed SELECT oid::regclass::text FROM pg_class WHERE relnamespace = 'yonder'::regnamespace AND relname = 'masked'
-SELECT name FROM yonder.printed ORDER BY 1
 -- As Rails lists enums, and as JDBC ranks types.
 SELECT t.typname, n.nspname, count(enumlabel) FROM pg_enum JOIN pg_type t ON t.oid = enumtypid JOIN pg_namespace n ON t.typnamespace = n.oid
   WHERE n.nspname = ANY (current_schemas(false)) GROUP BY t.oid, n.nspname, t.typname
