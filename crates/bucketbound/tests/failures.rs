@@ -221,7 +221,7 @@ async fn an_owner_paused_20_seconds_past_its_lease_serves_nothing_of_its_own() -
 }
 
 /// The nodes as node 0 sees them, if all answer and the busiest database has reached its home among
-/// them. Until then it may move, and take the coordination of its payments along.
+/// them. Until then it may move, perhaps to a payee's owner.
 async fn roster_at_rest(rig: &Rig) -> Result<Option<Roster>> {
     let well = "SELECT incarnation, node FROM pg_cluster.nodes WHERE trouble IS NULL";
     let member = |row: &Row| {
@@ -247,7 +247,7 @@ fn machine_of(rig: &Rig, roster: &Roster, life: IncarnationId) -> usize {
 }
 
 /// Returns once the bucket holds a transaction of `coordinator`'s that is prepared both in its own
-/// log, on `d0`, and in another, on `payee`, and implies `decision` for it. Gives its sequencer.
+/// log, on `payee`, and in another, on `d0`, and implies `decision` for it. Gives its sequencer.
 async fn bucket_implies(
     rig: &Rig,
     coordinator: IncarnationId,
@@ -274,7 +274,7 @@ async fn bucket_implies(
             };
             let Ok(Logged::Batch { writer, entries, .. }) = logged else { continue };
             let (database, prepared) =
-                if writer == coordinator { ("d0", &mut paying) } else { (payee, &mut paid) };
+                if writer == coordinator { (payee, &mut paid) } else { ("d0", &mut paying) };
             prepared.extend(entries.iter().filter(|it| *it.shard.0 == *database).filter_map(|it| it.prepare));
         }
         for &txn in paying.intersection(&paid).filter(|txn| txn.coordinator == coordinator) {
@@ -286,7 +286,7 @@ async fn bucket_implies(
     }
 }
 
-/// Sends a payment from the busiest database to another node's, through the former's owner, while all
+/// Sends a payment from the busiest database to another node's, through the latter's owner, while all
 /// decision logs suffer `faults`. Kills that node, and the payment's sequencer, when the bucket shows it
 /// prepared on both sides and implies `decision`. Gives the payee, and how the payment ended.
 async fn kill_in_mid_payment(rig: &Rig, faults: Faults, decision: Decision) -> Result<(String, Ending)> {
@@ -297,10 +297,11 @@ async fn kill_in_mid_payment(rig: &Rig, faults: Faults, decision: Decision) -> R
             None => assert!(rig.workload.now() < deadline, "the busiest database never came to rest"),
         }
     };
-    let (coordinator, incarnation) = home(rig, &roster, "d0");
-    // Of two equally busy databases the later name coordinates, and that should be `d0`.
+    let (busiest, _) = home(rig, &roster, "d0");
+    // Of two equally busy databases the earlier name coordinates, and that should be the payee.
     let mut names = (rig.workload.now().as_micros()..).map(|number| format!("acme{number}"));
-    let payee = names.find(|name| home(rig, &roster, name).0 != coordinator).expect("names never run out");
+    let payee = names.find(|name| home(rig, &roster, name).0 != busiest).expect("names never run out");
+    let (coordinator, incarnation) = home(rig, &roster, &payee);
     let mut client = connect(&rig.cluster, coordinator).await?;
     insist(&mut client, &format!("CREATE DATABASE {payee}; CREATE TABLE {payee}.received (cents INT)"))
         .await?;

@@ -424,7 +424,7 @@ fn a_whole_write_commits_though_it_joins_a_busy_row() {
 #[test]
 #[should_panic(expected = "it has conflicted")]
 fn known_bug_a_whole_write_conflicts_if_it_joins_against_the_order_of_open_ones() {
-    holds(3, |cluster| {
+    holds(40, |cluster| {
         Box::pin(async move {
             let errors = join_beside_writers(cluster, &[BRING_BACK]).await;
             assert!(errors.iter().all(|it| it == "40001"), "{errors:?}");
