@@ -149,7 +149,7 @@ pub async fn a_slow_payer_holds_a_busy_database_for_two_hops(cluster: &Cluster) 
             longest.update(|longest| longest.max(cluster.world.now() - began));
         }
     };
-    join!(write, async { (payer.query(&payment).await, is_over.set(true)) });
+    join!(write, async { (drop(payer.query(&payment).await), is_over.set(true)) });
     let has_stayed = cluster.owner(near) == Some(slow);
     cluster.machines().for_each(|peer| cluster.wires.set_link_lag(slow, peer, secs(0)));
     has_stayed.then_some(()).ok_or(Halt::Astray)?;
