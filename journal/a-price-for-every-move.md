@@ -31,7 +31,7 @@ An heir's groups could have been listed among the map's places, with no new form
 | **After two minutes,** so nothing moves | 360, 337 | 409 | 0 |
 
 **We were wrong to exempt load as it was measured.** With only lateness held back, the 64 real nodes had a p99 of 7 s, where the build before had 1.2. Owners went from 16 to 25, 39 and 61, each time for being 61 to 63% busy, on machines that were 40% idle.
-Load goes by the clock, so stalls and the warming of caches counted as load, and each wave called for the next. Until the second wave the p99 was about 440 ms, beside 354 for a probe that does no work. Hence the third rule above, which only a planner's case has tried. Stalls belong out of the load itself, where it is measured.
+Load goes by the clock, so stalls and the warming of caches counted as load, and each wave called for the next. Until the second wave the p99 was about 440 ms, beside 354 for a probe that does no work. Hence the third rule above, which only a planner's case has tried. Taking stalls out of the load itself [made it worse](month-end-beside-a-probe.md#sixteen-owners-have-no-room-for-stalls): the owners really were too few.
 
 ## In memory
 

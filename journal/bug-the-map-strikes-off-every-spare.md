@@ -19,4 +19,4 @@ That still left databases moving whenever a host stalled: an independent test of
 
 **The tests.** `no_weather_moves_more_to_cold_caches_than_the_budget` and `stalls_that_wander_move_nothing_to_cold_caches`.
 
-**What is left.** Where data is in memory, groups still follow the stalls, and from 180,000 tx/s locks can jam after a move. The 4 TB have not been run again.
+**What is left.** Where data is in memory, groups still follow the stalls, and from 180,000 tx/s locks can jam after a move. [The 4 TB](month-end-beside-a-probe.md) have been run again, and no group moved, but those hosts were steady.

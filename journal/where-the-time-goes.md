@@ -98,6 +98,8 @@ Owners were added in the stage of 120,000, and 39,000 payments aborted in it.
 
 ## What is left
 
+[A later run](month-end-beside-a-probe.md) met the target, on steadier hosts.
+
 1. Run the ten minutes again, now that [late nodes come back](the-map-against-hashing.md). Run them also with no striking off at all, since a move may cost more than it saves when the data is beyond the caches. Then the kill, the restart and the higher rates mean something.
 2. On these hosts no machine stays steady for ten minutes. So a payment must stop waiting for the slowest owner: a first lock is held for a round trip, and a decision waits for all that it builds on.
 3. Let a node send fewer bulk uploads to a slow part of the bucket.
