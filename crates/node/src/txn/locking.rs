@@ -195,14 +195,16 @@ impl Locking {
     /// The part whose owner should coordinate. No lock is then held for a round trip that need not be.
     pub fn coordinating<'a>(&self, plan: &'a Plan) -> &'a Part {
         let rank_and_name = |part: &&'a Arc<Part>| (self.router.rank(&part.shard), &part.shard);
-        // Its busy shard would stay undecided for six slow hops, where the owner of that needs two.
+        let last = plan.parts.iter().max_by_key(rank_and_name).expect("a plan has parts");
+        // Over a slow link the last shard stays undecided for up to six hops, where its own owner needs two. That is worth
+        // a first lock that is held alone only if many are waiting for that shard.
         let is_far =
             |part: &Arc<Part>| self.peers.patience(self.router.route(&part.shard).node) > LEAST_PATIENCE;
-        let part = match self.has_shortcuts(plan) && !plan.parts.iter().any(is_far) {
-            true => plan.parts.iter().min_by_key(rank_and_name),
-            false => plan.parts.iter().max_by_key(rank_and_name),
-        };
-        part.expect("a plan has parts")
+        let would_hold_up = || self.router.heat(&last.shard) > Heat(0) && plan.parts.iter().any(is_far);
+        match self.has_shortcuts(plan) && !would_hold_up() {
+            true => plan.parts.iter().min_by_key(rank_and_name).unwrap_or(last),
+            false => last,
+        }
     }
 
     pub async fn lock_all(

@@ -2,7 +2,10 @@
 
 use std::cell::{Cell, RefCell};
 
-use futures::{future::try_join_all, join, try_join};
+use futures::{
+    future::{join_all, try_join_all},
+    join, try_join,
+};
 use lab::history::Action;
 
 use super::{
@@ -134,22 +137,27 @@ pub async fn a_slow_payer_holds_a_busy_database_for_two_hops(cluster: &Cluster) 
     cluster.create_counters().await?;
     // A login may have to ask the slow node for the roles, which is no part of the wait that we time.
     let log_in = async || cluster.log_in(healthy).await.map_err(|_| Halt::Astray);
-    let (mut payer, mut writer) = (log_in().await?, log_in().await?);
+    let (mut payer, mut writers) = (log_in().await?, try_join_all((0..6).map(|_| log_in())).await?);
     let payment = add(near, -1) + &add(far, 1);
     payer.query(&payment).await.map_err(|_| Halt::Astray)?;
     (cluster.sequencer()? != slow).then_some(()).ok_or(Halt::Astray)?;
     let _harm = cluster.harm(Harm::Links(slow));
     cluster.machines().for_each(|peer| cluster.wires.set_link_lag(slow, peer, HOP));
-    cluster.sleep(secs(2)).await;
-    let (longest, is_over) = (Cell::new(secs(0)), Cell::new(false));
-    let write = async {
+    let (longest, is_over) = (&Cell::new(secs(0)), &Cell::new(false));
+    let writes = writers.iter_mut().map(async |writer| {
         while !is_over.get() {
             let began = cluster.world.now();
             let _ = writer.query(&add(far, 0)).await;
             longest.update(|longest| longest.max(cluster.world.now() - began));
         }
+    });
+    let pay = async {
+        cluster.sleep(secs(3)).await;
+        longest.set(secs(0));
+        let _ = payer.query(&payment).await;
+        is_over.set(true);
     };
-    join!(write, async { (drop(payer.query(&payment).await), is_over.set(true)) });
+    join!(join_all(writes), pay);
     let has_stayed = cluster.owner(near) == Some(slow);
     cluster.machines().for_each(|peer| cluster.wires.set_link_lag(slow, peer, secs(0)));
     has_stayed.then_some(()).ok_or(Halt::Astray)?;
