@@ -836,6 +836,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | speed | [Figures of earlier builds](figures-of-earlier-builds.md) | done |
 | speed | [The manual's figures, from one build](figures-of-one-build.md) | done |
 | speed | [What lanes, plans and carried batches gain together](lanes-plans-and-carrying-together.md) | done |
+| speed | [Month-end on unsteady machines, beside a probe](month-end-beside-a-probe.md) | done |
 | speed | [Month-end in format 14 is no slower](month-end-in-format-14.md) | done |
 | speed | [Month-end on 200 nodes, and where a restart of them all waits](month-end-on-200-nodes.md) | done |
 | speed | [Month-end on 200 nodes over 4 TB](month-end-over-4-tb.md) | done |
