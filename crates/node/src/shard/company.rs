@@ -11,7 +11,7 @@
 
 use std::sync::{
     Arc, Weak,
-    atomic::{AtomicUsize, Ordering::SeqCst},
+    atomic::{AtomicU16, AtomicUsize, Ordering::SeqCst},
 };
 
 use host::Instant;
@@ -30,22 +30,45 @@ pub struct Door {
     opened: Notify,
 }
 
-/// Whether a shard has lately shown that the order of its payments may decide how they end: one has failed, or rows were locked.
+/// Whether a shard has lately shown that the order of its payments may decide how they end: one failed only after others,
+/// many fail, or rows were locked. A few are declined everywhere, which shows nothing.
 #[derive(Default)]
-pub struct Caution(Mutex<Instant>);
+pub struct Caution {
+    until: Mutex<Instant>,
+    /// A bit for each of the last parts, which is set if it failed.
+    failures: AtomicU16,
+}
+
+/// Of the last sixteen.
+const MANY_FAILURES: u32 = 4;
+
+/// A second delivery fails on the first in any order, which a trial finds.
+fn may_depend_on_order(error: Option<&SqlError>) -> bool {
+    error.is_some_and(|it| it.state != SqlState::UNIQUE_VIOLATION)
+}
 
 impl Caution {
     pub fn raise(&self, now: Instant) {
-        *self.0.lock() = now + LATELY;
+        *self.until.lock() = now + LATELY;
     }
 
-    /// A second delivery fails on the first in any order, which a trial finds.
+    /// For each part that has run on the tip.
     pub fn note(&self, error: Option<&SqlError>, now: Instant) {
-        error.filter(|it| it.state != SqlState::UNIQUE_VIOLATION).inspect(|_| self.raise(now));
+        let shift = |failures: u16| failures << 1 | u16::from(may_depend_on_order(error));
+        if shift(self.failures.update(SeqCst, SeqCst, shift)).count_ones() >= MANY_FAILURES {
+            self.raise(now);
+        }
+    }
+
+    /// For one that has succeeded there, and has then run on its company's changes.
+    pub fn note_trial(&self, error: Option<&SqlError>, now: Instant) {
+        if may_depend_on_order(error) {
+            self.raise(now);
+        }
     }
 
     pub fn is_due(&self, now: Instant) -> bool {
-        now < *self.0.lock()
+        now < *self.until.lock()
     }
 }
 
@@ -124,4 +147,21 @@ pub fn is_sociable(part: &Part) -> bool {
 /// The rows that a feed captures need a gap between two stamps, which a company does not leave.
 pub fn is_fit(image: &Image) -> bool {
     sql::Owed::of(image).is_none_or(|owed| owed.rows.is_none())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The month-end declines one payment in 200.
+    #[test]
+    fn a_few_declined_payments_end_no_sharing_and_many_do() {
+        let is_due_with_one_in = |every: usize| {
+            let (caution, now) = (Caution::default(), Instant::default());
+            let declined = SqlError::new(SqlState::CHECK_VIOLATION, "it would overdraw");
+            (0..10_000).for_each(|part| caution.note(Some(&declined).filter(|_| part % every == 0), now));
+            caution.is_due(now)
+        };
+        assert_eq!([200, 20, 4].map(is_due_with_one_in), [false, false, true]);
+    }
 }

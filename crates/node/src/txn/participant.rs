@@ -242,7 +242,7 @@ impl Participant {
             let run = async |others: &Image| {
                 let effort = &mut Effort::default();
                 let ran = self.runner.run_in_place(shard, others, &bid.part, bid.goal, effort).await.ok()?;
-                shard.caution.note(ran.results.error.as_ref(), self.host.now());
+                shard.caution.note_trial(ran.results.error.as_ref(), self.host.now());
                 ran.image
             };
             if executed.ran.image.as_ref().is_some_and(company::is_fit)
