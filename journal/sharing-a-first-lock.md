@@ -55,6 +55,18 @@ A seed's stalls change with the code, and matter more than the code does. In mos
 
 **Nor did long stalls.** With `--nodes 8 --rate 60000 --only-payments --merchants 4000 --seconds 3 --hop-micros 2000 --starved 8`, it was 2.2 to 3.3 s before, and 1.6 and 4.8 after. Those are waves of aborts, which begin before the cluster counts as unsteady.
 
+**On a quiet machine nothing is shown to be worse.** Release builds of e8630075 and 103c5846, the later with a fresh profile, ran `bench --nodes 8 --rate 60000,120000,160000 --duration 12s --warm-up 3s --patience 2s` in turn. Every answer was right.
+
+| | e8630075 | 103c5846 |
+|---|---|---|
+| Payments' p99 at 60,000 tx/s | 156, 158, 157 ms | 158, 157, 161 ms |
+| At 120,000 | 190, 181, 176 | 189, 175, **348** |
+| At 160,000 | **1,248, 251,** 210 | 243, 214, **1,560** |
+| Processor time for a transaction at 120,000 | 160 to 164 µs | 158 to 161 µs |
+| Time that the processors waited for their host | 39, 3, 2 s | 21, 2, 97 s |
+
+That build seldom shared a lock, for the reason below.
+
 ## What went wrong
 
 - **A wave of aborts fed itself,** in `the_sequencer_is_cut_from_the_bucket`. A sharer that had been aborted while it waited for its turn was still appended, and the next was refused for standing on it. Now neither happens.
@@ -62,7 +74,7 @@ A seed's stalls change with the code, and matter more than the code does. In mos
 - **Whole payments got 40001 with no fault.** An independent test of the change, run by a model, paid among nearly empty accounts: 13 and 9 errors in 3,500 and 2,796 payments. A part is tried with none and with all of the others' changes, and may fail after some.
   No trial can cover every subset. So a database shares nothing for 10 s after a part has failed there only in company, four of sixteen have failed, or rows were locked. Duplicate keys do not count. `a_crowd_pays_from_nearly_empty_accounts` shows it.
 - **At first one failure was enough, and that turned sharing off.** The month-end declines one payment in 200, and the simulator's forecast none, so no test saw it. With three stalling owners, 103c5846 had a p99 of 12 to 20 s again, where e8630075 had 1.9 to 14.
-  The full size ran with that mistake, so its 235 ms owe little to shared locks.
+  The full size ran with that mistake, so its 235 ms owe little to shared locks. With the present rule, one run of a development build on a fully loaded machine had **1,055 ms,** with none given up. It has not run on a quiet one.
 - **A slow coordinator held a healthy database for six hops,** where it had been two. The same test measured 1,071 ms against 542 over links of 220 ms. Over a link whose pings take 100 ms, the owner of a busy last lock coordinates as before. `a_slow_payer_holds_a_busy_database_for_two_hops` shows it. **The test's own script [still fails](the-check-of-shared-locks-rights-and-successors.md).**
   At first that went for quiet databases too, and brought the old jam back: in seed 2349 of `storm_of_errands` a payment waited 20 s behind first locks that were each held for 475 ms.
 - **The stories' casts were reversed,** since the other owner now coordinates. Those that need a lock held from afar run with `takes_shortcuts` off. That test also read them: the audits of half a prepare, the feed's late prepare and the sleeping coordinator have no twin with shortcuts.
