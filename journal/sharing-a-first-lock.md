@@ -80,6 +80,8 @@ That build seldom shared a lock, for the reason below.
 - **The stories' casts were reversed,** since the other owner now coordinates. Those that need a lock held from afar run with `takes_shortcuts` off. That test also read them: the audits of half a prepare, the feed's late prepare and the sleeping coordinator have no twin with shortcuts.
   Two tests on real processes that kill a coordinator now aim at the payee's owner. The expected failure of a join against open transactions' order no longer showed in its three seeds, and now has forty.
 
+In seed 3463 of `storm_of_the_past`, a reading timed out after 60 s on a clock that ran fifteen times too fast. The checker's rule for that covered only ordinary transactions, and now covers readings. Nobody else has read that change.
+
 ## What is left
 
 - A database whose payments often fail, whose rows are locked, or whose rows a feed captures has the old ceiling. So do open transactions, and those of three databases.

@@ -45,7 +45,8 @@ impl Speeds {
     /// Takes such a timeout for a refusal. The checker then sees to it that nothing of that transaction was kept.
     /// Any other timeout stays an unexpected error.
     pub fn explain_timeouts(&self, history: &mut History) {
-        for transaction in &mut history.transactions {
+        let readings = history.past.readings.iter_mut().map(|reading| &mut reading.transaction);
+        for transaction in history.transactions.iter_mut().chain(readings) {
             if let Outcome::Unexpected(error) = &transaction.outcome
                 && self.explain(error, transaction.node, transaction.start, transaction.end)
             {
